@@ -73,6 +73,12 @@ const (
 	// SandboxServiceUndeleteSandboxProcedure is the fully-qualified name of the SandboxService's
 	// UndeleteSandbox RPC.
 	SandboxServiceUndeleteSandboxProcedure = "/tidemark.v1.SandboxService/UndeleteSandbox"
+	// SandboxServiceCreateSandboxesProcedure is the fully-qualified name of the SandboxService's
+	// CreateSandboxes RPC.
+	SandboxServiceCreateSandboxesProcedure = "/tidemark.v1.SandboxService/CreateSandboxes"
+	// SandboxServiceDeleteSandboxesProcedure is the fully-qualified name of the SandboxService's
+	// DeleteSandboxes RPC.
+	SandboxServiceDeleteSandboxesProcedure = "/tidemark.v1.SandboxService/DeleteSandboxes"
 )
 
 // SandboxServiceClient is a client for the tidemark.v1.SandboxService service.
@@ -87,6 +93,8 @@ type SandboxServiceClient interface {
 	SetSandboxExpiry(context.Context, *SetSandboxExpiryRequest) (*SandboxResponse, error)
 	DeleteSandbox(context.Context, *DeleteSandboxRequest) (*SandboxResponse, error)
 	UndeleteSandbox(context.Context, *UndeleteSandboxRequest) (*SandboxResponse, error)
+	CreateSandboxes(context.Context, *CreateSandboxesRequest) (*SandboxesResponse, error)
+	DeleteSandboxes(context.Context, *DeleteSandboxesRequest) (*SandboxesResponse, error)
 }
 
 // NewSandboxServiceClient constructs a client for the tidemark.v1.SandboxService service. By
@@ -160,6 +168,18 @@ func NewSandboxServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(sandboxServiceMethods.ByName("UndeleteSandbox")),
 			connect.WithClientOptions(opts...),
 		),
+		createSandboxes: connect.NewClient[CreateSandboxesRequest, SandboxesResponse](
+			httpClient,
+			baseURL+SandboxServiceCreateSandboxesProcedure,
+			connect.WithSchema(sandboxServiceMethods.ByName("CreateSandboxes")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteSandboxes: connect.NewClient[DeleteSandboxesRequest, SandboxesResponse](
+			httpClient,
+			baseURL+SandboxServiceDeleteSandboxesProcedure,
+			connect.WithSchema(sandboxServiceMethods.ByName("DeleteSandboxes")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -175,6 +195,8 @@ type sandboxServiceClient struct {
 	setSandboxExpiry *connect.Client[SetSandboxExpiryRequest, SandboxResponse]
 	deleteSandbox    *connect.Client[DeleteSandboxRequest, SandboxResponse]
 	undeleteSandbox  *connect.Client[UndeleteSandboxRequest, SandboxResponse]
+	createSandboxes  *connect.Client[CreateSandboxesRequest, SandboxesResponse]
+	deleteSandboxes  *connect.Client[DeleteSandboxesRequest, SandboxesResponse]
 }
 
 // CreateSandbox calls tidemark.v1.SandboxService.CreateSandbox.
@@ -267,6 +289,24 @@ func (c *sandboxServiceClient) UndeleteSandbox(ctx context.Context, req *Undelet
 	return nil, err
 }
 
+// CreateSandboxes calls tidemark.v1.SandboxService.CreateSandboxes.
+func (c *sandboxServiceClient) CreateSandboxes(ctx context.Context, req *CreateSandboxesRequest) (*SandboxesResponse, error) {
+	response, err := c.createSandboxes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteSandboxes calls tidemark.v1.SandboxService.DeleteSandboxes.
+func (c *sandboxServiceClient) DeleteSandboxes(ctx context.Context, req *DeleteSandboxesRequest) (*SandboxesResponse, error) {
+	response, err := c.deleteSandboxes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SandboxServiceHandler is an implementation of the tidemark.v1.SandboxService service.
 type SandboxServiceHandler interface {
 	CreateSandbox(context.Context, *CreateSandboxRequest) (*SandboxResponse, error)
@@ -279,6 +319,8 @@ type SandboxServiceHandler interface {
 	SetSandboxExpiry(context.Context, *SetSandboxExpiryRequest) (*SandboxResponse, error)
 	DeleteSandbox(context.Context, *DeleteSandboxRequest) (*SandboxResponse, error)
 	UndeleteSandbox(context.Context, *UndeleteSandboxRequest) (*SandboxResponse, error)
+	CreateSandboxes(context.Context, *CreateSandboxesRequest) (*SandboxesResponse, error)
+	DeleteSandboxes(context.Context, *DeleteSandboxesRequest) (*SandboxesResponse, error)
 }
 
 // NewSandboxServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -348,6 +390,18 @@ func NewSandboxServiceHandler(svc SandboxServiceHandler, opts ...connect.Handler
 		connect.WithSchema(sandboxServiceMethods.ByName("UndeleteSandbox")),
 		connect.WithHandlerOptions(opts...),
 	)
+	sandboxServiceCreateSandboxesHandler := connect.NewUnaryHandlerSimple(
+		SandboxServiceCreateSandboxesProcedure,
+		svc.CreateSandboxes,
+		connect.WithSchema(sandboxServiceMethods.ByName("CreateSandboxes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	sandboxServiceDeleteSandboxesHandler := connect.NewUnaryHandlerSimple(
+		SandboxServiceDeleteSandboxesProcedure,
+		svc.DeleteSandboxes,
+		connect.WithSchema(sandboxServiceMethods.ByName("DeleteSandboxes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tidemark.v1.SandboxService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SandboxServiceCreateSandboxProcedure:
@@ -370,6 +424,10 @@ func NewSandboxServiceHandler(svc SandboxServiceHandler, opts ...connect.Handler
 			sandboxServiceDeleteSandboxHandler.ServeHTTP(w, r)
 		case SandboxServiceUndeleteSandboxProcedure:
 			sandboxServiceUndeleteSandboxHandler.ServeHTTP(w, r)
+		case SandboxServiceCreateSandboxesProcedure:
+			sandboxServiceCreateSandboxesHandler.ServeHTTP(w, r)
+		case SandboxServiceDeleteSandboxesProcedure:
+			sandboxServiceDeleteSandboxesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -417,4 +475,12 @@ func (UnimplementedSandboxServiceHandler) DeleteSandbox(context.Context, *Delete
 
 func (UnimplementedSandboxServiceHandler) UndeleteSandbox(context.Context, *UndeleteSandboxRequest) (*SandboxResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.SandboxService.UndeleteSandbox is not implemented"))
+}
+
+func (UnimplementedSandboxServiceHandler) CreateSandboxes(context.Context, *CreateSandboxesRequest) (*SandboxesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.SandboxService.CreateSandboxes is not implemented"))
+}
+
+func (UnimplementedSandboxServiceHandler) DeleteSandboxes(context.Context, *DeleteSandboxesRequest) (*SandboxesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.SandboxService.DeleteSandboxes is not implemented"))
 }

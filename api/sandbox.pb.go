@@ -1177,6 +1177,269 @@ func (x *UndeleteSandboxRequest) GetCaller() *Caller {
 	return nil
 }
 
+// CreateSandbox for up to 1,000 names, with one source. Each succeeds or fails by itself. If the source is a sandbox,
+// all that one call creates start from the same head. A repeat with the same token gives each name its first
+// answer, and may leave names out. It decides those that were undecided, from the head as it is then.
+type CreateSandboxesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Names []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// These are as in CreateSandboxRequest.
+	Source        string  `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	TtlMs         int64   `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	SourceName    string  `protobuf:"bytes,5,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
+	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSandboxesRequest) Reset() {
+	*x = CreateSandboxesRequest{}
+	mi := &file_sandbox_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSandboxesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSandboxesRequest) ProtoMessage() {}
+
+func (x *CreateSandboxesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sandbox_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSandboxesRequest.ProtoReflect.Descriptor instead.
+func (*CreateSandboxesRequest) Descriptor() ([]byte, []int) {
+	return file_sandbox_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CreateSandboxesRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *CreateSandboxesRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *CreateSandboxesRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *CreateSandboxesRequest) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *CreateSandboxesRequest) GetSourceName() string {
+	if x != nil {
+		return x.SourceName
+	}
+	return ""
+}
+
+func (x *CreateSandboxesRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+// DeleteSandbox for up to 1,000 sandboxes. Each succeeds or fails by itself, and a repeat is as for CreateSandboxes.
+type DeleteSandboxesRequest struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Token         string                  `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Requests      []*DeleteSandboxRequest `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"` // with no tokens of their own
+	Caller        *Caller                 `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`    // set by nodes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSandboxesRequest) Reset() {
+	*x = DeleteSandboxesRequest{}
+	mi := &file_sandbox_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSandboxesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSandboxesRequest) ProtoMessage() {}
+
+func (x *DeleteSandboxesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sandbox_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSandboxesRequest.ProtoReflect.Descriptor instead.
+func (*DeleteSandboxesRequest) Descriptor() ([]byte, []int) {
+	return file_sandbox_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DeleteSandboxesRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *DeleteSandboxesRequest) GetRequests() []*DeleteSandboxRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *DeleteSandboxesRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+type SandboxesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*SandboxResult       `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // in the order of the request
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SandboxesResponse) Reset() {
+	*x = SandboxesResponse{}
+	mi := &file_sandbox_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SandboxesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SandboxesResponse) ProtoMessage() {}
+
+func (x *SandboxesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sandbox_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SandboxesResponse.ProtoReflect.Descriptor instead.
+func (*SandboxesResponse) Descriptor() ([]byte, []int) {
+	return file_sandbox_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SandboxesResponse) GetResults() []*SandboxResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// What a call for one sandbox would have answered. After `unavailable` or `overloaded`, repeat the call with its token.
+type SandboxResult struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sandbox *Sandbox               `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // only after a success
+	// These describe an error, as ErrorDetail does.
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Cause         string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	Message       string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SandboxResult) Reset() {
+	*x = SandboxResult{}
+	mi := &file_sandbox_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SandboxResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SandboxResult) ProtoMessage() {}
+
+func (x *SandboxResult) ProtoReflect() protoreflect.Message {
+	mi := &file_sandbox_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SandboxResult.ProtoReflect.Descriptor instead.
+func (*SandboxResult) Descriptor() ([]byte, []int) {
+	return file_sandbox_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SandboxResult) GetSandbox() *Sandbox {
+	if x != nil {
+		return x.Sandbox
+	}
+	return nil
+}
+
+func (x *SandboxResult) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *SandboxResult) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *SandboxResult) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 var File_sandbox_proto protoreflect.FileDescriptor
 
 const file_sandbox_proto_rawDesc = "" +
@@ -1286,7 +1549,26 @@ const file_sandbox_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x12/\n" +
 	"\x13expected_generation\x18\x03 \x01(\x04R\x12expectedGeneration\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller2\xe8\x06\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xc1\x01\n" +
+	"\x16CreateSandboxesRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\x12\x15\n" +
+	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\x12\x1f\n" +
+	"\vsource_name\x18\x05 \x01(\tR\n" +
+	"sourceName\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x9a\x01\n" +
+	"\x16DeleteSandboxesRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12=\n" +
+	"\brequests\x18\x02 \x03(\v2!.tidemark.v1.DeleteSandboxRequestR\brequests\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"I\n" +
+	"\x11SandboxesResponse\x124\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.tidemark.v1.SandboxResultR\aresults\"\x87\x01\n" +
+	"\rSandboxResult\x12.\n" +
+	"\asandbox\x18\x01 \x01(\v2\x14.tidemark.v1.SandboxR\asandbox\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage2\x98\b\n" +
 	"\x0eSandboxService\x12P\n" +
 	"\rCreateSandbox\x12!.tidemark.v1.CreateSandboxRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12J\n" +
 	"\n" +
@@ -1298,7 +1580,9 @@ const file_sandbox_proto_rawDesc = "" +
 	"\x0fRollBackSandbox\x12#.tidemark.v1.RollBackSandboxRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12V\n" +
 	"\x10SetSandboxExpiry\x12$.tidemark.v1.SetSandboxExpiryRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12P\n" +
 	"\rDeleteSandbox\x12!.tidemark.v1.DeleteSandboxRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12T\n" +
-	"\x0fUndeleteSandbox\x12#.tidemark.v1.UndeleteSandboxRequest\x1a\x1c.tidemark.v1.SandboxResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
+	"\x0fUndeleteSandbox\x12#.tidemark.v1.UndeleteSandboxRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12V\n" +
+	"\x0fCreateSandboxes\x12#.tidemark.v1.CreateSandboxesRequest\x1a\x1e.tidemark.v1.SandboxesResponse\x12V\n" +
+	"\x0fDeleteSandboxes\x12#.tidemark.v1.DeleteSandboxesRequest\x1a\x1e.tidemark.v1.SandboxesResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
 	file_sandbox_proto_rawDescOnce sync.Once
@@ -1312,7 +1596,7 @@ func file_sandbox_proto_rawDescGZIP() []byte {
 	return file_sandbox_proto_rawDescData
 }
 
-var file_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_sandbox_proto_goTypes = []any{
 	(*Sandbox)(nil),                 // 0: tidemark.v1.Sandbox
 	(*SandboxResponse)(nil),         // 1: tidemark.v1.SandboxResponse
@@ -1329,49 +1613,62 @@ var file_sandbox_proto_goTypes = []any{
 	(*SetSandboxExpiryRequest)(nil), // 12: tidemark.v1.SetSandboxExpiryRequest
 	(*DeleteSandboxRequest)(nil),    // 13: tidemark.v1.DeleteSandboxRequest
 	(*UndeleteSandboxRequest)(nil),  // 14: tidemark.v1.UndeleteSandboxRequest
-	(*Caller)(nil),                  // 15: tidemark.v1.Caller
-	(*Settlement)(nil),              // 16: tidemark.v1.Settlement
-	(TrashMode)(0),                  // 17: tidemark.v1.TrashMode
-	(*ListSnapshotsResponse)(nil),   // 18: tidemark.v1.ListSnapshotsResponse
+	(*CreateSandboxesRequest)(nil),  // 15: tidemark.v1.CreateSandboxesRequest
+	(*DeleteSandboxesRequest)(nil),  // 16: tidemark.v1.DeleteSandboxesRequest
+	(*SandboxesResponse)(nil),       // 17: tidemark.v1.SandboxesResponse
+	(*SandboxResult)(nil),           // 18: tidemark.v1.SandboxResult
+	(*Caller)(nil),                  // 19: tidemark.v1.Caller
+	(*Settlement)(nil),              // 20: tidemark.v1.Settlement
+	(TrashMode)(0),                  // 21: tidemark.v1.TrashMode
+	(*ListSnapshotsResponse)(nil),   // 22: tidemark.v1.ListSnapshotsResponse
 }
 var file_sandbox_proto_depIdxs = []int32{
 	0,  // 0: tidemark.v1.SandboxResponse.sandbox:type_name -> tidemark.v1.Sandbox
-	15, // 1: tidemark.v1.CreateSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	15, // 2: tidemark.v1.GetSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	15, // 3: tidemark.v1.ListSandboxesRequest.caller:type_name -> tidemark.v1.Caller
+	19, // 1: tidemark.v1.CreateSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	19, // 2: tidemark.v1.GetSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	19, // 3: tidemark.v1.ListSandboxesRequest.caller:type_name -> tidemark.v1.Caller
 	0,  // 4: tidemark.v1.ListSandboxesResponse.sandboxes:type_name -> tidemark.v1.Sandbox
-	15, // 5: tidemark.v1.ListCheckpointsRequest.caller:type_name -> tidemark.v1.Caller
-	16, // 6: tidemark.v1.CloseSandboxResponse.settlement:type_name -> tidemark.v1.Settlement
-	15, // 7: tidemark.v1.RollBackSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	15, // 8: tidemark.v1.SetSandboxExpiryRequest.caller:type_name -> tidemark.v1.Caller
-	17, // 9: tidemark.v1.DeleteSandboxRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	15, // 10: tidemark.v1.DeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	15, // 11: tidemark.v1.UndeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	2,  // 12: tidemark.v1.SandboxService.CreateSandbox:input_type -> tidemark.v1.CreateSandboxRequest
-	3,  // 13: tidemark.v1.SandboxService.GetSandbox:input_type -> tidemark.v1.GetSandboxRequest
-	4,  // 14: tidemark.v1.SandboxService.ListSandboxes:input_type -> tidemark.v1.ListSandboxesRequest
-	6,  // 15: tidemark.v1.SandboxService.ListCheckpoints:input_type -> tidemark.v1.ListCheckpointsRequest
-	7,  // 16: tidemark.v1.SandboxService.ConfirmSandbox:input_type -> tidemark.v1.ConfirmSandboxRequest
-	9,  // 17: tidemark.v1.SandboxService.CloseSandbox:input_type -> tidemark.v1.CloseSandboxRequest
-	11, // 18: tidemark.v1.SandboxService.RollBackSandbox:input_type -> tidemark.v1.RollBackSandboxRequest
-	12, // 19: tidemark.v1.SandboxService.SetSandboxExpiry:input_type -> tidemark.v1.SetSandboxExpiryRequest
-	13, // 20: tidemark.v1.SandboxService.DeleteSandbox:input_type -> tidemark.v1.DeleteSandboxRequest
-	14, // 21: tidemark.v1.SandboxService.UndeleteSandbox:input_type -> tidemark.v1.UndeleteSandboxRequest
-	1,  // 22: tidemark.v1.SandboxService.CreateSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 23: tidemark.v1.SandboxService.GetSandbox:output_type -> tidemark.v1.SandboxResponse
-	5,  // 24: tidemark.v1.SandboxService.ListSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	18, // 25: tidemark.v1.SandboxService.ListCheckpoints:output_type -> tidemark.v1.ListSnapshotsResponse
-	8,  // 26: tidemark.v1.SandboxService.ConfirmSandbox:output_type -> tidemark.v1.ConfirmSandboxResponse
-	10, // 27: tidemark.v1.SandboxService.CloseSandbox:output_type -> tidemark.v1.CloseSandboxResponse
-	1,  // 28: tidemark.v1.SandboxService.RollBackSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 29: tidemark.v1.SandboxService.SetSandboxExpiry:output_type -> tidemark.v1.SandboxResponse
-	1,  // 30: tidemark.v1.SandboxService.DeleteSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 31: tidemark.v1.SandboxService.UndeleteSandbox:output_type -> tidemark.v1.SandboxResponse
-	22, // [22:32] is the sub-list for method output_type
-	12, // [12:22] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	19, // 5: tidemark.v1.ListCheckpointsRequest.caller:type_name -> tidemark.v1.Caller
+	20, // 6: tidemark.v1.CloseSandboxResponse.settlement:type_name -> tidemark.v1.Settlement
+	19, // 7: tidemark.v1.RollBackSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	19, // 8: tidemark.v1.SetSandboxExpiryRequest.caller:type_name -> tidemark.v1.Caller
+	21, // 9: tidemark.v1.DeleteSandboxRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	19, // 10: tidemark.v1.DeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	19, // 11: tidemark.v1.UndeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	19, // 12: tidemark.v1.CreateSandboxesRequest.caller:type_name -> tidemark.v1.Caller
+	13, // 13: tidemark.v1.DeleteSandboxesRequest.requests:type_name -> tidemark.v1.DeleteSandboxRequest
+	19, // 14: tidemark.v1.DeleteSandboxesRequest.caller:type_name -> tidemark.v1.Caller
+	18, // 15: tidemark.v1.SandboxesResponse.results:type_name -> tidemark.v1.SandboxResult
+	0,  // 16: tidemark.v1.SandboxResult.sandbox:type_name -> tidemark.v1.Sandbox
+	2,  // 17: tidemark.v1.SandboxService.CreateSandbox:input_type -> tidemark.v1.CreateSandboxRequest
+	3,  // 18: tidemark.v1.SandboxService.GetSandbox:input_type -> tidemark.v1.GetSandboxRequest
+	4,  // 19: tidemark.v1.SandboxService.ListSandboxes:input_type -> tidemark.v1.ListSandboxesRequest
+	6,  // 20: tidemark.v1.SandboxService.ListCheckpoints:input_type -> tidemark.v1.ListCheckpointsRequest
+	7,  // 21: tidemark.v1.SandboxService.ConfirmSandbox:input_type -> tidemark.v1.ConfirmSandboxRequest
+	9,  // 22: tidemark.v1.SandboxService.CloseSandbox:input_type -> tidemark.v1.CloseSandboxRequest
+	11, // 23: tidemark.v1.SandboxService.RollBackSandbox:input_type -> tidemark.v1.RollBackSandboxRequest
+	12, // 24: tidemark.v1.SandboxService.SetSandboxExpiry:input_type -> tidemark.v1.SetSandboxExpiryRequest
+	13, // 25: tidemark.v1.SandboxService.DeleteSandbox:input_type -> tidemark.v1.DeleteSandboxRequest
+	14, // 26: tidemark.v1.SandboxService.UndeleteSandbox:input_type -> tidemark.v1.UndeleteSandboxRequest
+	15, // 27: tidemark.v1.SandboxService.CreateSandboxes:input_type -> tidemark.v1.CreateSandboxesRequest
+	16, // 28: tidemark.v1.SandboxService.DeleteSandboxes:input_type -> tidemark.v1.DeleteSandboxesRequest
+	1,  // 29: tidemark.v1.SandboxService.CreateSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 30: tidemark.v1.SandboxService.GetSandbox:output_type -> tidemark.v1.SandboxResponse
+	5,  // 31: tidemark.v1.SandboxService.ListSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	22, // 32: tidemark.v1.SandboxService.ListCheckpoints:output_type -> tidemark.v1.ListSnapshotsResponse
+	8,  // 33: tidemark.v1.SandboxService.ConfirmSandbox:output_type -> tidemark.v1.ConfirmSandboxResponse
+	10, // 34: tidemark.v1.SandboxService.CloseSandbox:output_type -> tidemark.v1.CloseSandboxResponse
+	1,  // 35: tidemark.v1.SandboxService.RollBackSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 36: tidemark.v1.SandboxService.SetSandboxExpiry:output_type -> tidemark.v1.SandboxResponse
+	1,  // 37: tidemark.v1.SandboxService.DeleteSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 38: tidemark.v1.SandboxService.UndeleteSandbox:output_type -> tidemark.v1.SandboxResponse
+	17, // 39: tidemark.v1.SandboxService.CreateSandboxes:output_type -> tidemark.v1.SandboxesResponse
+	17, // 40: tidemark.v1.SandboxService.DeleteSandboxes:output_type -> tidemark.v1.SandboxesResponse
+	29, // [29:41] is the sub-list for method output_type
+	17, // [17:29] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_sandbox_proto_init() }
@@ -1387,7 +1684,7 @@ func file_sandbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sandbox_proto_rawDesc), len(file_sandbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

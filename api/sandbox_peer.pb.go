@@ -75,6 +75,7 @@ type PlaceSandboxRequest struct {
 	Request       *CreateSandboxRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	Anchors       uint32                 `protobuf:"varint,3,opt,name=anchors,proto3" json:"anchors,omitempty"`
 	OnlyRetry     bool                   `protobuf:"varint,4,opt,name=only_retry,json=onlyRetry,proto3" json:"only_retry,omitempty"` // the anchor finds the token too old, so it gets only an answer that it already has
+	Source        *SandboxSource         `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`                         // if the node has just read it, as it does once for all of a CreateSandboxes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +136,13 @@ func (x *PlaceSandboxRequest) GetOnlyRetry() bool {
 		return x.OnlyRetry
 	}
 	return false
+}
+
+func (x *PlaceSandboxRequest) GetSource() *SandboxSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 // PlaceSandboxRequest for a Pin with `new_sandbox`.
@@ -628,13 +636,14 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x12sandbox_peer.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\rsandbox.proto\"+\n" +
 	"\x13CountAnchorsRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xa1\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xd5\x01\n" +
 	"\x13PlaceSandboxRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.CreateSandboxRequestR\arequest\x12\x18\n" +
 	"\aanchors\x18\x03 \x01(\rR\aanchors\x12\x1d\n" +
 	"\n" +
-	"only_retry\x18\x04 \x01(\bR\tonlyRetry\"z\n" +
+	"only_retry\x18\x04 \x01(\bR\tonlyRetry\x122\n" +
+	"\x06source\x18\x05 \x01(\v2\x1a.tidemark.v1.SandboxSourceR\x06source\"z\n" +
 	"\x15OpenNewSandboxRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.tidemark.v1.PinRequestR\arequest\x12\x18\n" +
@@ -702,16 +711,17 @@ var file_sandbox_peer_proto_goTypes = []any{
 }
 var file_sandbox_peer_proto_depIdxs = []int32{
 	10, // 0: tidemark.v1.PlaceSandboxRequest.request:type_name -> tidemark.v1.CreateSandboxRequest
-	11, // 1: tidemark.v1.OpenNewSandboxRequest.request:type_name -> tidemark.v1.PinRequest
-	12, // 2: tidemark.v1.FindSandboxRequest.request:type_name -> tidemark.v1.GetSandboxRequest
-	13, // 3: tidemark.v1.ListShardSandboxesRequest.request:type_name -> tidemark.v1.ListSandboxesRequest
-	11, // 4: tidemark.v1.PinBaseRequest.request:type_name -> tidemark.v1.PinRequest
-	14, // 5: tidemark.v1.PinBaseRequest.terms:type_name -> tidemark.v1.Terms
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	6,  // 1: tidemark.v1.PlaceSandboxRequest.source:type_name -> tidemark.v1.SandboxSource
+	11, // 2: tidemark.v1.OpenNewSandboxRequest.request:type_name -> tidemark.v1.PinRequest
+	12, // 3: tidemark.v1.FindSandboxRequest.request:type_name -> tidemark.v1.GetSandboxRequest
+	13, // 4: tidemark.v1.ListShardSandboxesRequest.request:type_name -> tidemark.v1.ListSandboxesRequest
+	11, // 5: tidemark.v1.PinBaseRequest.request:type_name -> tidemark.v1.PinRequest
+	14, // 6: tidemark.v1.PinBaseRequest.terms:type_name -> tidemark.v1.Terms
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_sandbox_peer_proto_init() }

@@ -124,10 +124,17 @@ type SandboxDeletion struct {
 
 // DeleteSandbox deletes a sandbox with its checkpoints, and deposes its writer.
 func (c *Client) DeleteSandbox(ctx context.Context, seen *api.Sandbox, how SandboxDeletion) (*api.Sandbox, error) {
-	return sandboxIn(c.rpc.DeleteSandbox(ctx, &api.DeleteSandboxRequest{
-		Token: ids.NewToken().String(), Sandbox: seen.GetId(), TrashForMs: milliseconds(how.TrashFor), TrashMode: how.Mode,
+	req := how.of(seen)
+	req.Token = ids.NewToken().String()
+	return sandboxIn(c.rpc.DeleteSandbox(ctx, req))
+}
+
+// of returns the request, with no token.
+func (how SandboxDeletion) of(seen *api.Sandbox) *api.DeleteSandboxRequest {
+	return &api.DeleteSandboxRequest{
+		Sandbox: seen.GetId(), TrashForMs: milliseconds(how.TrashFor), TrashMode: how.Mode,
 		ExpectedGeneration: seen.GetGeneration(), ExpectedSequence: seen.GetSequence(), Undeletions: seen.GetUndeletions(),
-	}))
+	}
 }
 
 // UndeleteSandbox takes a sandbox out of the trash.

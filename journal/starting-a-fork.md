@@ -48,3 +48,9 @@ A grant with no snapshot may start a chain on its holder's shard. A grant for a 
 
 Plain HTTP had taken 40% of the nodes' CPU under whole lives. The five calls of a life, and the six that shards make for them, now go on the multiplexed connection.
 A reply also tells the Go SDK the number of anchors, so that it sends a call by name to the right node, and not through a relay.
+
+## A thousand at once
+
+`CreateSandboxes` and `DeleteSandboxes` could have been one decision on each shard. That needs its own records, its own bound on a commit's size, and a second copy of each rule about links, quotas and pointers.
+Instead the node derives a token for each sandbox from the call's token and the name, and makes the ordinary requests side by side. Shards already commit and ship whatever is waiting together, so little is lost.
+The source is read once, which also gives all forks the same head. A repeat finds each part by its token, even if it names only some.

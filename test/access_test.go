@@ -217,6 +217,8 @@ var mayCall = map[protoreflect.Name]string{
 	"RollBackSandbox":  "admin user other-user",
 	"SetSandboxExpiry": "admin user other-user",
 	"DeleteSandbox":    "admin user other-user",
+	"CreateSandboxes":  "admin user",
+	"DeleteSandboxes":  "admin user other-user",
 	"UndeleteSandbox":  "admin user other-user",
 
 	"AdminService":  "admin",
@@ -296,6 +298,9 @@ func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
 		}
 		if key == "CreateSandbox" {
 			request["name"] = "team/box"
+		}
+		if key == "CreateSandboxes" {
+			request["names"] = []string{"team/box"}
 		}
 	} else if f := method.Input().Fields().ByName("shard"); f != nil && f.Kind() == protoreflect.Uint32Kind && !f.IsList() {
 		request["shard"] = 1 << 20 // so that those who may call it do no harm

@@ -79,3 +79,14 @@ func (r *Router) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxReques
 func (r *Router) UndeleteSandbox(ctx context.Context, req *api.UndeleteSandboxRequest) (*api.SandboxResponse, error) {
 	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.UndeleteSandbox), req)
 }
+
+// manySandboxes is the target of a call whose parts go to all shards. The node bounds its time.
+var manySandboxes = target{shard: anyShard.shard, long: true}
+
+func (r *Router) CreateSandboxes(ctx context.Context, req *api.CreateSandboxesRequest) (*api.SandboxesResponse, error) {
+	return call(ctx, r, manySandboxes, sandbox(api.SandboxServiceClient.CreateSandboxes), req)
+}
+
+func (r *Router) DeleteSandboxes(ctx context.Context, req *api.DeleteSandboxesRequest) (*api.SandboxesResponse, error) {
+	return call(ctx, r, manySandboxes, sandbox(api.SandboxServiceClient.DeleteSandboxes), req)
+}

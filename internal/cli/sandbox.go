@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,19 @@ func (p *printer) printSandbox(box *api.Sandbox, err error) error {
 		p.row("in the trash until", timeOf(box.TrashedUntilUnixMs))
 	}
 	return p.object(box, nil)
+}
+
+// printResults prints the successes of a call for many sandboxes, and returns its failures.
+func printResults(names []string, results []*api.SandboxResult, print func(i int, box *api.Sandbox) error) error {
+	var failures []error
+	for i, result := range results {
+		if err := result.Err(); err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", names[i], err))
+		} else if err := print(i, result.Sandbox); err != nil {
+			return err
+		}
+	}
+	return errors.Join(failures...)
 }
 
 func describeWriter(box *api.Sandbox) string { return cmp.Or(box.WriterHost, box.Writer, "none") }

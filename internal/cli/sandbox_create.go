@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 )
 
@@ -19,25 +20,39 @@ Running the command again succeeds, until the sandbox has a checkpoint.`,
 		Example: `  tidemark sandbox create acme/box python:latest`,
 		Args:    cobra.RangeArgs(1, 2),
 	}
-	createsSandbox(create, func(args []string) (name, source string) { return args[0], append(args, "")[1] })
+	createsSandbox(create, func(args []string) (names []string, source string) { return args[:1], append(args, "")[1] })
 
 	fork := &cobra.Command{
-		Use:   "fork SANDBOX NAMESPACE/NAME",
+		Use:   "fork SANDBOX NAMESPACE/NAME...",
 		Short: "Create a sandbox that starts from another's last checkpoint",
 		Long: `Fork copies no bytes, and does not disturb the original's writer. To fork an earlier
-checkpoint, give its snapshot to "sandbox create".`,
-		Example: `  tidemark sandbox fork acme/box acme/experiment`,
-		Args:    cobra.ExactArgs(2),
+checkpoint, give its snapshot in place of the sandbox.
+
+It takes up to 1,000 new names, which all start from the same checkpoint. Each succeeds or fails by itself.`,
+		Example: `  tidemark sandbox fork acme/box acme/experiment
+  tidemark sandbox fork acme/box acme/try-{1..100}`,
+		Args: cobra.RangeArgs(2, 1+api.MaxSandboxes),
 	}
-	createsSandbox(fork, func(args []string) (name, source string) { return args[1], args[0] })
+	createsSandbox(fork, func(args []string) (names []string, source string) { return args[1:], args[0] })
 	sandboxGroup.AddCommand(create, fork)
 }
 
-func createsSandbox(cmd *cobra.Command, parse func(args []string) (name, source string)) {
+func createsSandbox(cmd *cobra.Command, parse func(args []string) (names []string, source string)) {
 	var ttl age
 	cmd.Flags().Var(&ttl, "ttl", "have the cluster delete the sandbox after this long, such as 12h or 30d, once it has no writer")
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
-		name, source := parse(args)
-		return r.printSandbox(r.CreateSandbox(ctx, name, client.SandboxOptions{Source: source, TTL: time.Duration(ttl)}))
+		names, source := parse(args)
+		o := client.SandboxOptions{Source: source, TTL: time.Duration(ttl)}
+		if len(names) == 1 {
+			return r.printSandbox(r.CreateSandbox(ctx, names[0], o))
+		}
+		results, err := r.CreateSandboxes(ctx, names, o)
+		if err != nil {
+			return err
+		}
+		return printResults(names, results, func(i int, box *api.Sandbox) error {
+			r.row(names[i], box.Id)
+			return r.object(box, nil)
+		})
 	})
 }

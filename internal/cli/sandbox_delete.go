@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -17,39 +18,85 @@ func init() { sandboxGroup.AddCommand(sandboxDelete(), sandboxUndelete(), sandbo
 
 func sandboxDelete() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "delete SANDBOX",
+		Use:   "delete SANDBOX...",
 		Short: "Delete a sandbox with all its checkpoints",
 		Long: `Delete frees the name at once. "sandbox undelete" undoes it for 30 minutes.
 Until then the checkpoints stay. One that has a name stays until it has none.
 
 It succeeds if there is no such sandbox. To delete one from the trash, give its ID and --now.
+It takes up to 1,000 sandboxes, and each succeeds or fails by itself.
 
 ` + undeletionsHelp,
 		Example: `  tidemark sandbox delete acme/box`,
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.RangeArgs(1, api.MaxSandboxes),
 	}
 	read := addSandboxConditions(cmd)
 	now := cmd.Flags().Bool("now", false, "skip the trash, so that it cannot be undone")
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
-		t := parseTarget(args[0])
-		box, err := read(ctx, r, t.what)
-		if errors.Is(err, api.NotFound) {
-			r.row("there was no " + t.what)
-			return r.object(&api.Sandbox{Deleted: true}, nil)
-		}
-		if err != nil {
-			return err
-		}
-		if err := t.check(api.SandboxMoved, box.Id, box.Undeletions); err != nil {
-			return err
-		}
 		how := client.SandboxDeletion{TrashFor: api.DefaultTrash}
 		if *now {
 			how = client.SandboxDeletion{Mode: api.TrashMode_TRASH_MODE_PURGE}
 		}
+		readToDelete := func(t target) (*api.Sandbox, error) {
+			box, err := read(ctx, r, t.what)
+			if err != nil {
+				return nil, err
+			}
+			return box, t.check(api.SandboxMoved, box.Id, box.Undeletions)
+		}
+		if len(args) > 1 {
+			return r.deleteSandboxes(ctx, args, readToDelete, how)
+		}
+		t := parseTarget(args[0])
+		box, err := readToDelete(t)
+		if errors.Is(err, api.NotFound) {
+			return r.printNoSandbox(t)
+		}
+		if err != nil {
+			return err
+		}
 		return r.deleteSandbox(ctx, box, how)
 	})
 	return cmd
+}
+
+func (p *printer) printNoSandbox(t target) error {
+	p.row("there was no " + t.what)
+	return p.object(&api.Sandbox{Deleted: true}, nil)
+}
+
+// deleteSandboxes reads some sandboxes side by side, and deletes in one call those that it may.
+func (r *remote) deleteSandboxes(ctx context.Context, args []string, read func(target) (*api.Sandbox, error), how client.SandboxDeletion) error {
+	const readsAtOnce = 32
+	boxes, failures := make([]*api.Sandbox, len(args)), make([]error, len(args))
+	var reading errgroup.Group
+	reading.SetLimit(readsAtOnce)
+	for i, arg := range args {
+		reading.Go(func() error {
+			boxes[i], failures[i] = read(parseTarget(arg))
+			return nil
+		})
+	}
+	_ = reading.Wait() // Each has its own error.
+	var doomed []*api.Sandbox
+	var names []string
+	for i, err := range failures {
+		switch {
+		case errors.Is(err, api.NotFound):
+			failures[i] = r.printNoSandbox(parseTarget(args[i]))
+		case err == nil:
+			doomed = append(doomed, boxes[i])
+			names = append(names, boxes[i].Name)
+		}
+	}
+	if len(doomed) == 0 {
+		return errors.Join(failures...)
+	}
+	results, err := r.DeleteSandboxes(ctx, doomed, how)
+	if err == nil {
+		err = printResults(names, results, func(i int, deleted *api.Sandbox) error { return r.printDeletedSandbox(doomed[i], deleted) })
+	}
+	return errors.Join(append(failures, err)...)
 }
 
 // deleteSandbox deletes a sandbox if it is still as it was read, and prints the outcome.
@@ -62,6 +109,10 @@ func (r *remote) deleteSandbox(ctx context.Context, box *api.Sandbox, how client
 	if err != nil {
 		return err
 	}
+	return r.printDeletedSandbox(box, deleted)
+}
+
+func (r *remote) printDeletedSandbox(box, deleted *api.Sandbox) error {
 	if deleted.TrashedUntilUnixMs == 0 {
 		r.row("deleted " + box.Name)
 	} else {

@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -49,6 +50,12 @@ func (t Token) For(shard Shard) Token {
 	be.PutUint16(t[6:], shardVersion<<12|uint16(shard))
 	t[8] |= callerBit
 	return t
+}
+
+// Part returns the token of one named part of a request. It has the same time, and names no shard.
+func (t Token) Part(name string) Token {
+	sum := sha256.Sum256(append(t[:], name...))
+	return tokenAt(callerVersion, t.UnixMilli(), Shard(be.Uint16(sum[:])%MaxShards), be.Uint64(sum[2:])>>2)
 }
 
 // NamedShard returns the shard that was given to For, if any was.

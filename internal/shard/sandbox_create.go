@@ -76,6 +76,8 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 		creation.Denied = schema.TokenExpired
 	} else if nameIsGone {
 		creation.Denied = schema.UnknownSnapshot
+	} else if placed.Source != nil {
+		creation.Source, creation.Denied = parseFoundSource(placed.Source, creation.IsFork(), readableBy(req.Caller))
 	} else if req.Source != "" { // A retry gets its first answer, whatever has become of the source (I8).
 		creation.Source, creation.Denied = s.askForSource(ctx, req.Source, creation.IsFork(), readableBy(req.Caller))
 	}
@@ -85,7 +87,9 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 		return sandboxReply(&tx.View, box), err
 	})
 	if to, elsewhere := errors.AsType[sandbox.Elsewhere](err); elsewhere {
-		return s.Peers.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Shard: uint32(to.Shard), Request: req, Anchors: placed.Anchors, OnlyRetry: to.OnlyRetry})
+		return s.Peers.PlaceSandbox(ctx, &api.PlaceSandboxRequest{
+			Shard: uint32(to.Shard), Request: req, Anchors: placed.Anchors, OnlyRetry: to.OnlyRetry, Source: placed.Source,
+		})
 	}
 	return s.sandboxResponse(created, err)
 }
@@ -142,17 +146,21 @@ func parseSource(id string) (sourceID, error) {
 
 // askForSource reads a creation's source from its shard. One that the caller may not read counts as unknown.
 func (s *Shard) askForSource(ctx context.Context, id string, isFork bool, mayRead func(namespace string) bool) (sandbox.Source, error) {
+	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpSource, &api.LookUpSourceRequest{Source: id})
+	if err != nil && api.ReasonOf(err) != api.NotFound {
+		return sandbox.Source{}, fmt.Errorf("reading the source: %v", err)
+	}
+	return parseFoundSource(found, isFork, mayRead)
+}
+
+// parseFoundSource takes the reply of LookUpSource, or nil if the source's shard does not exist.
+func parseFoundSource(found *api.SandboxSource, isFork bool, mayRead func(namespace string) bool) (sandbox.Source, error) {
 	unknown := schema.UnknownSnapshot
 	if isFork {
 		unknown = schema.UnknownSandbox
 	}
-	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpSource, &api.LookUpSourceRequest{Source: id})
 	switch {
-	case api.ReasonOf(err) == api.NotFound:
-		return sandbox.Source{}, unknown
-	case err != nil:
-		return sandbox.Source{}, fmt.Errorf("reading the source: %v", err)
-	case !mayRead(found.Namespace):
+	case found == nil || !mayRead(found.Namespace):
 		return sandbox.Source{}, unknown
 	case found.Refusal != 0:
 		return sandbox.Source{}, schema.Refusal(found.Refusal)

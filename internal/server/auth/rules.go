@@ -98,14 +98,16 @@ var userRules = map[string]rule{
 	api.TenantServiceBeginChangeProcedure:        ruleFor((*Guard).beginsChange),
 	api.RepositoryServiceFenceHostsProcedure:     ruleFor((*Guard).fencesManagedHolders),
 
-	api.SandboxServiceCreateSandboxProcedure: ruleFor((*Guard).createsSandbox),
-	api.SandboxServiceListSandboxesProcedure: ruleFor((*Guard).listsSandboxes),
+	api.SandboxServiceCreateSandboxProcedure:   ruleFor((*Guard).createsSandbox),
+	api.SandboxServiceCreateSandboxesProcedure: ruleFor((*Guard).createsSandboxes),
+	api.SandboxServiceListSandboxesProcedure:   ruleFor((*Guard).listsSandboxes),
 	// For these, the decision checks the namespace of the sandbox.
 	api.SandboxServiceGetSandboxProcedure:       always,
 	api.SandboxServiceListCheckpointsProcedure:  always,
 	api.SandboxServiceRollBackSandboxProcedure:  always,
 	api.SandboxServiceSetSandboxExpiryProcedure: always,
 	api.SandboxServiceDeleteSandboxProcedure:    always,
+	api.SandboxServiceDeleteSandboxesProcedure:  always,
 	api.SandboxServiceUndeleteSandboxProcedure:  always,
 
 	api.RepositoryServiceUndeleteSnapshotProcedure: ruleFor((*Guard).undeletes),

@@ -22,6 +22,16 @@ func (*Guard) createsSandbox(_ context.Context, who *certs.Identity, req *api.Cr
 	return inScope(who, writable(who), name.Namespace)
 }
 
+// createsSandboxes refuses the whole call if it would refuse any of its names.
+func (g *Guard) createsSandboxes(ctx context.Context, who *certs.Identity, req *api.CreateSandboxesRequest) error {
+	for _, name := range req.Names {
+		if err := g.createsSandbox(ctx, who, &api.CreateSandboxRequest{Name: name}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // listsSandboxes lets a listing of a host's sandboxes name no namespace. The shards then leave out those that the user may not read.
 func (g *Guard) listsSandboxes(ctx context.Context, who *certs.Identity, req *api.ListSandboxesRequest) error {
 	if req.Host != "" && req.Namespace == "" {
@@ -34,6 +44,10 @@ func (g *Guard) listsSandboxes(ctx context.Context, who *certs.Identity, req *ap
 func setSandboxCaller(request any, who *certs.Identity) {
 	switch req := request.(type) {
 	case *api.CreateSandboxRequest:
+		req.Caller = callerOf(who)
+	case *api.CreateSandboxesRequest:
+		req.Caller = callerOf(who)
+	case *api.DeleteSandboxesRequest:
 		req.Caller = callerOf(who)
 	case *api.GetSandboxRequest:
 		req.Caller = callerOf(who)

@@ -408,6 +408,20 @@ export interface CreateSandboxRequest {
   caller?: Caller;
 }
 
+/** CreateSandbox for up to 1,000 names, with one source. Each succeeds or fails by itself. If the source is a sandbox,
+ * all that one call creates start from the same head. A repeat with the same token gives each name its first
+ * answer, and may leave names out. It decides those that were undecided, from the head as it is then. */
+export interface CreateSandboxesRequest {
+  token: string;
+  names: string[];
+  /** These are as in CreateSandboxRequest. */
+  source: string;
+  ttlMs: number;
+  sourceName: string;
+  /** set by nodes */
+  caller?: Caller;
+}
+
 /** Like OpenVolume, for files that are full of zeros. */
 export interface CreateVolumeRequest {
   name: string;
@@ -463,6 +477,15 @@ export interface DeleteSandboxRequest {
   /** The sandbox's `undeletions` when you decided to delete it. With any other count the request gets `sandbox_moved`.
    * It may be left out unless a checkpoint has been undeleted, or the sandbox came back with none. */
   undeletions: bigint;
+  /** set by nodes */
+  caller?: Caller;
+}
+
+/** DeleteSandbox for up to 1,000 sandboxes. Each succeeds or fails by itself, and a repeat is as for CreateSandboxes. */
+export interface DeleteSandboxesRequest {
+  token: string;
+  /** with no tokens of their own */
+  requests: DeleteSandboxRequest[];
   /** set by nodes */
   caller?: Caller;
 }
@@ -1750,6 +1773,21 @@ export interface SandboxResponse {
   sandbox?: Sandbox;
   /** only for a request by name: how many shards resolve names, by which the Go SDK finds the right node */
   anchors: number;
+}
+
+/** What a call for one sandbox would have answered. After `unavailable` or `overloaded`, repeat the call with its token. */
+export interface SandboxResult {
+  /** only after a success */
+  sandbox?: Sandbox;
+  /** These describe an error, as ErrorDetail does. */
+  reason: string;
+  cause: string;
+  message: string;
+}
+
+export interface SandboxesResponse {
+  /** in the order of the request */
+  results: SandboxResult[];
 }
 
 /** Has the agent take checkpoints by itself, through its restarts, until the volume is closed. It skips one if the

@@ -1,9 +1,9 @@
 // A scheduler's calls about sandboxes. docs/how-to/sandboxes.md explains them.
 
-import { milliseconds, present } from "./codec.js";
+import { type Init, milliseconds, present } from "./codec.js";
 import { hasReason } from "./errors.js";
 import { named, pageSize, pages } from "./listing.js";
-import type { Sandbox, Snapshot } from "./messages.js";
+import type { DeleteSandboxRequest, Sandbox, SandboxResult, Snapshot } from "./messages.js";
 import type { SandboxService } from "./services.js";
 import { newToken } from "./tokens.js";
 import type { CallOptions, TokenOptions } from "./transport.js";
@@ -63,6 +63,17 @@ export class Sandboxes {
     return present((await this.service.createSandbox({ token, name, source, sourceName, ttlMs: milliseconds(ttlMs) }, options)).sandbox);
   }
 
+  /**
+   * Creates up to 1,000 sandboxes from one snapshot or sandbox, given by its ID or its name. Each succeeds or fails by itself, and its
+   * result has its `sandbox`, or else a `reason` and a `message`. After the reason "unavailable" or "overloaded", repeat the call.
+   */
+  async createMany(names: readonly string[], source: string, { token = newToken(), ttlMs, ...options }: CreateSandboxOptions = {}): Promise<SandboxResult[]> {
+    if (!source) throw new TypeError("give a snapshot or a sandbox as the source");
+    const id = await this.sourceId(source, options);
+    const request = { token, names: [...names], source: id, sourceName: id === source ? "" : source, ttlMs: milliseconds(ttlMs) };
+    return (await this.service.createSandboxes(request, options)).results;
+  }
+
   /** Returns the ID of a snapshot or a sandbox that may be given by its name. */
   async sourceId(source: string, options?: CallOptions): Promise<string> {
     if (source.includes(":")) return this.#resolve(source, options);
@@ -103,9 +114,13 @@ export class Sandboxes {
 
   /** Deletes it with its checkpoints, and deposes the writer. */
   async delete(seen: Sandbox, { token = newToken(), trashForMs, purge, ...options }: DeleteSandboxOptions = {}): Promise<Sandbox> {
-    const trashMode = purge ? ("TRASH_MODE_PURGE" as const) : undefined;
-    const request = { ...expecting(seen), undeletions: seen.undeletions, token, trashForMs: milliseconds(trashForMs), trashMode };
-    return present((await this.service.deleteSandbox(request, options)).sandbox);
+    return present((await this.service.deleteSandbox({ ...deletion(seen, trashForMs, purge), token }, options)).sandbox);
+  }
+
+  /** It is `delete` for up to 1,000 sandboxes, with results as from `createMany`. Repeat it with the same token. */
+  async deleteMany(seen: readonly Sandbox[], { token = newToken(), trashForMs, purge, ...options }: DeleteSandboxOptions = {}): Promise<SandboxResult[]> {
+    const requests = seen.map((sandbox) => deletion(sandbox, trashForMs, purge));
+    return (await this.service.deleteSandboxes({ token, requests }, options)).results;
   }
 
   /** Takes it out of the trash, unless another sandbox has its name now. */
@@ -113,6 +128,11 @@ export class Sandboxes {
     const request = { token, sandbox: deleted.id, expectedGeneration: deleted.generation };
     return present((await this.service.undeleteSandbox(request, options)).sandbox);
   }
+}
+
+function deletion(seen: Sandbox, trashForMs?: number, purge?: boolean): Init<DeleteSandboxRequest> {
+  const trashMode = purge ? "TRASH_MODE_PURGE" : undefined;
+  return { ...expecting(seen), undeletions: seen.undeletions, trashForMs: milliseconds(trashForMs), trashMode };
 }
 
 function expecting(seen: Sandbox): { sandbox: string; expectedGeneration: bigint; expectedSequence: bigint } {

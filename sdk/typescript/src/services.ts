@@ -255,6 +255,14 @@ export class SandboxService {
   async undeleteSandbox(request: Init<messages.UndeleteSandboxRequest>, options?: CallOptions): Promise<messages.SandboxResponse> {
     return decode(schema, "SandboxResponse", await this.transport.call("/tidemark.v1.SandboxService/UndeleteSandbox", request, options));
   }
+
+  async createSandboxes(request: Init<messages.CreateSandboxesRequest>, options?: CallOptions): Promise<messages.SandboxesResponse> {
+    return decode(schema, "SandboxesResponse", await this.transport.call("/tidemark.v1.SandboxService/CreateSandboxes", request, options));
+  }
+
+  async deleteSandboxes(request: Init<messages.DeleteSandboxesRequest>, options?: CallOptions): Promise<messages.SandboxesResponse> {
+    return decode(schema, "SandboxesResponse", await this.transport.call("/tidemark.v1.SandboxService/DeleteSandboxes", request, options));
+  }
 }
 
 export class TenantService {
@@ -499,6 +507,14 @@ const schema: Schema = {
     sourceName: { type: "string" },
     caller: { type: "Caller", shape: "optional" },
   },
+  CreateSandboxesRequest: {
+    token: { type: "string" },
+    names: { type: "string", shape: "list" },
+    source: { type: "string" },
+    ttlMs: { type: "number" },
+    sourceName: { type: "string" },
+    caller: { type: "Caller", shape: "optional" },
+  },
   CreateVolumeRequest: {
     name: { type: "string" },
     files: { type: "number", shape: "map" },
@@ -530,6 +546,11 @@ const schema: Schema = {
     trashForMs: { type: "number" },
     trashMode: { type: "string", zero: "TRASH_MODE_UNSPECIFIED" },
     undeletions: { type: "bigint" },
+    caller: { type: "Caller", shape: "optional" },
+  },
+  DeleteSandboxesRequest: {
+    token: { type: "string" },
+    requests: { type: "DeleteSandboxRequest", shape: "list" },
     caller: { type: "Caller", shape: "optional" },
   },
   DeleteSnapshotRequest: {
@@ -1226,6 +1247,15 @@ const schema: Schema = {
   SandboxResponse: {
     sandbox: { type: "Sandbox", shape: "optional" },
     anchors: { type: "number" },
+  },
+  SandboxResult: {
+    sandbox: { type: "Sandbox", shape: "optional" },
+    reason: { type: "string" },
+    cause: { type: "string" },
+    message: { type: "string" },
+  },
+  SandboxesResponse: {
+    results: { type: "SandboxResult", shape: "list" },
   },
   ScheduleCheckpointsRequest: {
     checkpoint: { type: "CheckpointVolumeRequest", shape: "optional" },

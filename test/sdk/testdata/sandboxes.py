@@ -29,6 +29,10 @@ volume = Agent().open_volume("vm", grant=cluster.sign_grant(host, new_sandbox="a
 assert (volume.path / "disk").read_text().startswith("unsaved")
 assert sandboxes.get("acme/new").expires_unix_ms > 0
 volume.close()
+results = sandboxes.create_many(["acme/one", rescued.name, "acme/two"], rescued.name)
+assert [result.reason for result in results] == ["", "already_exists", ""]
+gone = sandboxes.delete_many([result.sandbox for result in results if result.sandbox], purge=True)
+assert [result.sandbox and result.sandbox.deleted for result in gone] == [True, True]
 for box in list(sandboxes.list("acme")):
     sandboxes.delete(sandboxes.delete(box, trash_for=hour), purge=True)
 assert not list(sandboxes.list("acme", deleted=True))

@@ -59,6 +59,11 @@ await started.close();
 assert.ok((await sandboxes.get("acme/new")).expiresUnixMs > 0);
 await sandboxes.delete(await sandboxes.get("acme/new"));
 
+const results = await sandboxes.createMany(["acme/one", rescued.name, "acme/two"], rescued.name);
+assert.deepEqual(results.map(({ reason }) => reason), ["", "already_exists", ""]);
+const gone = await sandboxes.deleteMany(results.flatMap(({ sandbox }) => sandbox ?? []), { purge: true });
+assert.deepEqual(gone.map(({ sandbox }) => sandbox?.deleted), [true, true]);
+
 for (const [sandbox, text] of [[created, "one"], [fork, "two"], [rescued, "stale"]] as const) {
   const volume = await open("last", sandbox);
   assert.equal(readFileSync(volume.path("disk"), "utf8"), text);

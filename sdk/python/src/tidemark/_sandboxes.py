@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 
 from . import messages, services
@@ -50,6 +50,28 @@ class Sandboxes:
             token=token or new_token(), name=name, source=source, source_name=source_name, ttl_ms=milliseconds(ttl)
         )
         return present(self.service.create_sandbox(request).sandbox)
+
+    def create_many(
+        self, names: Sequence[str], source: str, *, ttl: timedelta | None = None, token: str | None = None
+    ) -> Sequence[messages.SandboxResult]:
+        """Creates up to 1,000 sandboxes from one snapshot or sandbox, given by its ID or its name.
+
+        Each succeeds or fails by itself, and its result has its `sandbox`, or else a `reason` and a `message`.
+        After the reason "unavailable" or "overloaded", repeat the call.
+        """
+        if isinstance(names, str):
+            raise TypeError("names is a list of names")
+        if not source:
+            raise ValueError("give a snapshot or a sandbox as the source")
+        source_id = self.source_id(source)
+        request = messages.CreateSandboxesRequest(
+            token=token or new_token(),
+            names=[*names],
+            source=source_id,
+            source_name="" if source == source_id else source,
+            ttl_ms=milliseconds(ttl),
+        )
+        return self.service.create_sandboxes(request).results
 
     def source_id(self, source: str) -> str:
         """Returns the ID of a snapshot or a sandbox that may be given by its name."""
@@ -104,18 +126,29 @@ class Sandboxes:
 
         That can be undone for `trash_for`, or for its namespace's least time. With `purge`, it goes even if it is in the trash.
         """
-        request = messages.DeleteSandboxRequest(
-            token=token or new_token(),
-            sandbox=seen.id,
-            expected_generation=seen.generation,
-            expected_sequence=seen.sequence,
-            undeletions=seen.undeletions,
-            trash_for_ms=milliseconds(trash_for),
-            trash_mode="TRASH_MODE_PURGE" if purge else "TRASH_MODE_UNSPECIFIED",
-        )
+        request = _deletion(seen, trash_for, purge, token or new_token())
         return present(self.service.delete_sandbox(request).sandbox)
+
+    def delete_many(
+        self, seen: Sequence[messages.Sandbox], *, trash_for: timedelta | None = None, purge: bool = False, token: str | None = None
+    ) -> Sequence[messages.SandboxResult]:
+        """It is `delete` for up to 1,000 sandboxes, with results as from `create_many`. Repeat it with the same `token`."""
+        requests = [_deletion(sandbox, trash_for, purge, "") for sandbox in seen]
+        return self.service.delete_sandboxes(messages.DeleteSandboxesRequest(token=token or new_token(), requests=requests)).results
 
     def undelete(self, deleted: messages.Sandbox, *, token: str | None = None) -> messages.Sandbox:
         """Takes it out of the trash, unless another sandbox has its name now."""
         request = messages.UndeleteSandboxRequest(token=token or new_token(), sandbox=deleted.id, expected_generation=deleted.generation)
         return present(self.service.undelete_sandbox(request).sandbox)
+
+
+def _deletion(seen: messages.Sandbox, trash_for: timedelta | None, purge: bool, token: str) -> messages.DeleteSandboxRequest:
+    return messages.DeleteSandboxRequest(
+        token=token,
+        sandbox=seen.id,
+        expected_generation=seen.generation,
+        expected_sequence=seen.sequence,
+        undeletions=seen.undeletions,
+        trash_for_ms=milliseconds(trash_for),
+        trash_mode="TRASH_MODE_PURGE" if purge else "TRASH_MODE_UNSPECIFIED",
+    )

@@ -415,6 +415,21 @@ class CreateSandboxRequest:
 
 
 @dataclass(frozen=True, kw_only=True)
+class CreateSandboxesRequest:
+    """CreateSandbox for up to 1,000 names, with one source. Each succeeds or fails by itself. If the source is a sandbox,
+    all that one call creates start from the same head. A repeat with the same token gives each name its first
+    answer, and may leave names out. It decides those that were undecided, from the head as it is then."""
+    token: str = ""
+    names: list[str] = field(default_factory=list)
+    source: str = ""
+    """These are as in CreateSandboxRequest."""
+    ttl_ms: int = 0
+    source_name: str = ""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class CreateVolumeRequest:
     """Like OpenVolume, for files that are full of zeros."""
     name: str = ""
@@ -474,6 +489,16 @@ class DeleteSandboxRequest:
     undeletions: int = 0
     """The sandbox's `undeletions` when you decided to delete it. With any other count the request gets `sandbox_moved`.
     It may be left out unless a checkpoint has been undeleted, or the sandbox came back with none."""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class DeleteSandboxesRequest:
+    """DeleteSandbox for up to 1,000 sandboxes. Each succeeds or fails by itself, and a repeat is as for CreateSandboxes."""
+    token: str = ""
+    requests: list[DeleteSandboxRequest] = field(default_factory=list)
+    """with no tokens of their own"""
     caller: Caller | None = None
     """set by nodes"""
 
@@ -1875,6 +1900,23 @@ class SandboxResponse:
     """only `id` and `deleted`, if nothing is left of it"""
     anchors: int = 0
     """only for a request by name: how many shards resolve names, by which the Go SDK finds the right node"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SandboxResult:
+    """What a call for one sandbox would have answered. After `unavailable` or `overloaded`, repeat the call with its token."""
+    sandbox: Sandbox | None = None
+    """only after a success"""
+    reason: str = ""
+    """These describe an error, as ErrorDetail does."""
+    cause: str = ""
+    message: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SandboxesResponse:
+    results: list[SandboxResult] = field(default_factory=list)
+    """in the order of the request"""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -201,6 +201,12 @@ class SandboxService:
     def undelete_sandbox(self, request: messages.UndeleteSandboxRequest, *, timeout: float | None = None) -> messages.SandboxResponse:
         return self._transport.call("/tidemark.v1.SandboxService/UndeleteSandbox", request, messages.SandboxResponse, timeout)
 
+    def create_sandboxes(self, request: messages.CreateSandboxesRequest, *, timeout: float | None = None) -> messages.SandboxesResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/CreateSandboxes", request, messages.SandboxesResponse, timeout)
+
+    def delete_sandboxes(self, request: messages.DeleteSandboxesRequest, *, timeout: float | None = None) -> messages.SandboxesResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/DeleteSandboxes", request, messages.SandboxesResponse, timeout)
+
 
 class TenantService:
     def __init__(self, transport: Transport) -> None:
