@@ -94,6 +94,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.BoolVar(&f.LargeBucket, "large-bucket", false, "give every row an object, and scan the bucket without a rest")
 	flags.IntVar(&w.Sandboxes, "sandboxes", 0, "make the publishes checkpoints of this many sandboxes, under a rule that keeps the last 3")
 	flags.Float64Var(&w.EndShare, "end-share", w.EndShare, "the share of a sandbox's closes after which it is deleted, and another is forked")
+	flags.BoolVar(&w.ForksApart, "fork-apart", false, "fork and open with two calls, as nodes before 0.4 need")
 	flags.BoolVar(&w.Tickets, "tickets", w.Tickets, "with --tickets=false the holders take none, like callers of the bare API")
 	flags.BoolVar(&w.Grants, "grants", false, "run with TLS, quotas and encrypted layers, and with each client as a host that needs grants")
 	flags.StringVar(&f.Authority, "authority-dir", "", "with --grants and --cluster, the `directory` from which to issue the hosts' certificates")

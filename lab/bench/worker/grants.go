@@ -104,6 +104,15 @@ func (s *scheduler) open(ctx context.Context, host *client.Host, sandbox string)
 	return host.OpenSandbox(ctx, sandbox, 0)
 }
 
+// openNew has a host create a sandbox from a snapshot, and open it.
+func (s *scheduler) openNew(ctx context.Context, host *client.Host, name, snapshot string) (*client.Hold, error) {
+	host, err := s.schedule(host, client.Grant{NewSandbox: name, Source: snapshot})
+	if err != nil {
+		return nil, err
+	}
+	return host.OpenNewSandbox(ctx, name, client.SandboxOptions{Source: snapshot})
+}
+
 // pin has a host pin a snapshot, which is given by its ID or its name.
 func (s *scheduler) pin(ctx context.Context, host *client.Host, snapshot string) (*client.Hold, error) {
 	if s == nil {

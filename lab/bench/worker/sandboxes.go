@@ -65,13 +65,30 @@ func (w *worker) createSandboxes() error {
 
 // fork creates a sandbox from a popular template.
 func (w *worker) fork(ctx context.Context, s *sandbox) error {
+	return w.forkWith(s, func(name, template string) (string, error) {
+		created, err := w.manager().CreateSandbox(ctx, name, client.SandboxOptions{Source: template})
+		return created.GetId(), err
+	})
+}
+
+// forkAndOpen does both in one call.
+func (w *worker) forkAndOpen(ctx context.Context, s *sandbox) (hold *client.Hold, _ error) {
+	err := w.forkWith(s, func(name, template string) (_ string, err error) {
+		hold, err = w.scheduler.openNew(ctx, s.host.Host, name, template)
+		if err != nil {
+			return "", err
+		}
+		return hold.Writer().ID, nil
+	})
+	return hold, err
+}
+
+func (w *worker) forkWith(s *sandbox, create func(name, template string) (id string, _ error)) (err error) {
 	template := w.snapshots.template()
-	name := fmt.Sprintf("%s/%016x", SandboxNamespace, rand.Uint64())
-	created, err := w.manager().CreateSandbox(ctx, name, client.SandboxOptions{Source: template.id})
+	s.id, err = create(fmt.Sprintf("%s/%016x", SandboxNamespace, rand.Uint64()), template.id)
 	if err != nil {
 		return err
 	}
-	s.id = created.Id
 	s.chain = w.snapshots.chain(template)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -116,6 +133,14 @@ func (w *worker) startSandbox(ctx context.Context, intended time.Time, s *sandbo
 	if s.id != "" {
 		return w.openSandbox(ctx, intended, intended, s)
 	}
+	if !w.Workload.ForksApart {
+		succeeded = w.openSandbox(ctx, intended, intended, s)
+		if succeeded {
+			w.log.count(time.Now(), score.Forks)
+		}
+		w.log.time(intended, score.Start, tookSince(intended, succeeded))
+		return succeeded
+	}
 	w.log.count(intended, score.Requests)
 	err := w.fork(ctx, s)
 	w.answered(intended, score.Fork, "a fork", err)
@@ -129,11 +154,17 @@ func (w *worker) startSandbox(ctx context.Context, intended time.Time, s *sandbo
 	return succeeded
 }
 
-// openSandbox makes an open that became due at some time during an arrival.
+// openSandbox makes an open that became due at some time during an arrival. It also forks a sandbox that has no ID.
 func (w *worker) openSandbox(ctx context.Context, intended, due time.Time, s *sandbox) (succeeded bool) {
 	s.host = w.hosts[rand.IntN(len(w.hosts))]
 	w.log.count(intended, score.Requests)
-	hold, err := w.scheduler.open(ctx, s.host.Host, s.id)
+	var hold *client.Hold
+	var err error
+	if s.id == "" {
+		hold, err = w.forkAndOpen(ctx, s)
+	} else {
+		hold, err = w.scheduler.open(ctx, s.host.Host, s.id)
+	}
 	// The hold comes in the answer that promises the place.
 	took := tookSince(due, err == nil)
 	w.log.time(intended, score.Pin, took)

@@ -60,6 +60,8 @@ type Workload struct {
 	Sandboxes int
 	// EndShare is the share of their closes after which the sandbox is deleted, and another is forked.
 	EndShare float64
+	// ForksApart forks and opens with two calls, as nodes before 0.4 need.
+	ForksApart bool
 
 	HoldFor     Range
 	LiveFor     Range // of a doomed snapshot
