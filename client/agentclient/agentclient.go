@@ -178,6 +178,9 @@ func retrying(call connect.UnaryFunc) connect.UnaryFunc {
 			if connect.IsWireError(err) {
 				return nil, refusalOf(err)
 			}
+			if connect.CodeOf(err) == connect.CodeUnimplemented {
+				return nil, fmt.Errorf("the agent is too old for this call, so upgrade it: %w", err)
+			}
 			if errors.Is(err, os.ErrPermission) {
 				return nil, fmt.Errorf("%w: %w", api.PermissionDenied, err)
 			}

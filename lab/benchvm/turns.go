@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/lab/testbed"
 )
@@ -46,7 +48,7 @@ func (b *bench) checkpointTurn(ctx context.Context, h *testbed.Host) error {
 func (b *bench) captureTurn(ctx context.Context, h *testbed.Host) error {
 	start := time.Now()
 	capture, err := h.Agent.Capture(ctx, &api.CheckpointVolumeRequest{Name: volume})
-	if err != nil && b.Options.Other != "" { // An earlier release has no captures, and its guest must do the same work.
+	if connect.CodeOf(err) == connect.CodeUnimplemented { // An earlier release has no captures, and its guest must do the same work.
 		return b.checkpointTurn(ctx, h)
 	}
 	if err != nil {
