@@ -80,14 +80,9 @@ func (t *target) connect(ctx context.Context) (err error) {
 	if err := disposable.Claim(ctx, t.client, "bench"); err != nil {
 		return err
 	}
-	if t.Workload.Grants {
-		if err := t.setQuotas(ctx); err != nil {
+	if t.Part == 1 { // Of two changes at once, a shard refuses the one that is overtaken.
+		if err := t.setRules(ctx); err != nil {
 			return err
-		}
-	}
-	if t.Workload.Sandboxes > 0 {
-		if err := t.client.SetRetentionNow(ctx, worker.SandboxNamespace, &api.RetentionRule{KeepLast: worker.KeepLast}); err != nil {
-			return fmt.Errorf("setting the retention rule: %w", err)
 		}
 	}
 	t.host, err = t.client.Register(ctx, "bench", ids.NewToken().String())

@@ -9,6 +9,19 @@ import (
 	"github.com/tidemark/tidemark/lab/bench/worker"
 )
 
+// setRules sets the quotas and the retention rule that the workload needs.
+func (t *target) setRules(ctx context.Context) error {
+	if t.Workload.Sandboxes > 0 {
+		if err := t.client.SetRetentionNow(ctx, worker.SandboxNamespace, &api.RetentionRule{KeepLast: worker.KeepLast}); err != nil {
+			return fmt.Errorf("setting the retention rule: %w", err)
+		}
+	}
+	if !t.Workload.Grants {
+		return nil
+	}
+	return t.setQuotas(ctx)
+}
+
 // setQuotas gives the workload's namespaces a limit of each kind, so that the shards check
 // them all. No run comes near them.
 func (t *target) setQuotas(ctx context.Context) error {
