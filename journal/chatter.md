@@ -34,3 +34,9 @@ The SDK also restarted every call after 4 s, which a slow store could not satisf
 A node sends at most five such calls a second. Shard 0 answers what is routine, and the rest is relayed singly, so that a fenced holder holds up no other.
 With over five nodes, the Go SDK sends these calls to its relay even if it knows the leader. By arithmetic, 20,000 hosts on sixty nodes then cost the leader 300 calls from nodes and 110 from hosts a second, in place of 6,500.
 The leader still looks at each holder, in a few microseconds. In a smaller cluster hosts call the leader, since the hop would cost more than it spreads.
+
+## The choice of a shard
+
+A host that [names the shard](named-shards.md) of its new layers first asked which shards are well, and a host that calls a few times a second had to ask every time.
+A longer life for that list would have sent more requests to a dead shard, for which they must then wait. So a host goes by its own evidence: a shard that has published for it in the last 3 s is well.
+It asks if it knows of none, and for every sixteenth choice. In a large cluster it also prefers the shards of the nodes that it calls directly.

@@ -28,7 +28,7 @@ In the simulation, a third of the adds that could name a shard do.
 Now 32 holds do too, because a crowd pins a template long before it saves anything. A host that has not heard sends a UUIDv7, is forwarded at worst, and learns it from that reply.
 
 **Which shards are well.** A named request cannot go anywhere else, so that must be fresh. The first idea was to put the choice in the pin's reply, but a checkpoint comes minutes after its pin.
-The host asks any node, and keeps the list for 250 ms. Nodes answer from the loads that shards exchange each second, so a dead or stalled shard leaves the list as soon as forwards to it would have ended.
+The host asks any node, and keeps the list for 250 ms. It [seldom asks](chatter.md#the-choice-of-a-shard) while its own publishes show which shards are well. Nodes answer from the loads that shards exchange each second, so a dead or stalled shard leaves the list as soon as forwards to it would have ended.
 
 **The parent's date.** A forward carried the date of the parent's latest snapshot, so that the child's come after it. A link's pin now returns that date. A later snapshot of a linked parent waits for its own date to pass, as before.
 

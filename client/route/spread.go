@@ -3,7 +3,6 @@ package route
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +16,10 @@ import (
 const (
 	// openShardsLast is how long a node's list of open shards is used. A request that names a dead shard has to wait for it.
 	openShardsLast = 250 * time.Millisecond
+	// A shard that has saved something for this Router within provenFor is as good as one on that list, which has no fresher news.
+	// Only one choice in askEvery looks beyond those shards, so that a host need not ask before each call.
+	provenFor = 3 * time.Second
+	askEvery  = 16
 	// Beyond mostPopular layers, all are forgotten. The next replies name those that still matter.
 	mostPopular = 4096
 )
@@ -26,10 +29,59 @@ type spreader struct {
 	popular map[string]bool
 	open    []uint32
 	asked   time.Time
+	saved   map[uint32]time.Time
+	choices int
 }
 
-// chooseShard is the policy. It picks one of some shards, all of which take new layers.
-func (r *Router) chooseShard(open []uint32) uint32 { return open[rand.N(len(open))] }
+// chooseShard picks one of some shards that take new layers. It prefers those whose leaders the Router calls
+// directly, which saves the add, the publish and the release a relay each. Hosts prefer different nodes, so a fleet's layers still spread.
+func (r *Router) chooseShard(shards []uint32) (_ uint32, found bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var direct, relayed []uint32
+	for _, shard := range shards {
+		switch leader := r.leaders[int(shard)]; {
+		case leader != nil && leader.down:
+		case leader != nil && leader.preferred:
+			direct = append(direct, shard)
+		default:
+			relayed = append(relayed, shard)
+		}
+	}
+	if len(direct) == 0 || len(r.nodes) <= preferredNodes { // A small cluster has no relays, but the Router may not know all leaders.
+		direct = append(direct, relayed...)
+	}
+	if len(direct) == 0 {
+		return 0, false
+	}
+	return direct[rand.N(len(direct))], true
+}
+
+// noteSaved remembers that a shard has just sealed or published a layer.
+func (s *spreader) noteSaved(shard int, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.saved == nil {
+		s.saved = map[uint32]time.Time{}
+	}
+	s.saved[uint32(shard)] = now
+}
+
+// proven returns the shards of the last list that have saved something lately. It returns none if the list is fresh, or is to be renewed.
+func (s *spreader) proven(now time.Time) (shards []uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.choices++
+	if now.Sub(s.asked) < openShardsLast || s.choices%askEvery == 0 {
+		return nil
+	}
+	for _, shard := range s.open {
+		if now.Sub(s.saved[shard]) < provenFor {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
 
 // NotePopular remembers that a reply has called a layer popular. The Router's own calls do this by themselves.
 func (r *Router) NotePopular(layer string) {
@@ -48,11 +100,14 @@ func (r *Router) TokenToAdd(ctx context.Context, parent string) ids.Token {
 	if parent != "" && !r.spreader.isPopular(parent) {
 		return ids.NewToken()
 	}
-	open := r.reachable(r.openShards(ctx))
-	if len(open) == 0 {
+	shard, found := r.chooseShard(r.spreader.proven(time.Now()))
+	if !found {
+		shard, found = r.chooseShard(r.openShards(ctx))
+	}
+	if !found {
 		return ids.NewToken()
 	}
-	return ids.NewToken().For(ids.Shard(r.chooseShard(open)))
+	return ids.NewToken().For(ids.Shard(shard))
 }
 
 func (s *spreader) isPopular(layer string) bool {
@@ -79,14 +134,4 @@ func (r *Router) openShards(ctx context.Context) []uint32 {
 	s.open = topology.GetOpenShards()
 	s.asked = time.Now()
 	return s.open
-}
-
-// reachable leaves out the shards whose leaders this Router has found down.
-func (r *Router) reachable(shards []uint32) []uint32 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(shards), func(shard uint32) bool {
-		leader := r.leaders[int(shard)]
-		return leader != nil && leader.down
-	})
 }

@@ -1,0 +1,54 @@
+package route
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAHostPutsNewLayersOnTheNodesThatItCallsDirectly(t *testing.T) {
+	r := routerOf(60)
+	r.leaders = map[int]*node{}
+	var all []uint32
+	for shard, n := range r.nodes {
+		r.leaders[shard] = n
+		all = append(all, uint32(shard))
+	}
+	chosen := func() (shards []uint32) {
+		for range 2000 {
+			shard, _ := r.chooseShard(all)
+			shards = append(shards, shard)
+		}
+		slices.Sort(shards)
+		return slices.Compact(shards)
+	}
+	r.nodes[0].down = true
+	if got := chosen(); !slices.Equal(got, all[1:fewestPreferred]) {
+		t.Errorf("it chooses the shards %v", got)
+	}
+	for _, n := range r.preferred() {
+		n.down = true
+	}
+	if got := chosen(); !slices.Equal(got, all[fewestPreferred:]) {
+		t.Errorf("without its own nodes, it chooses the shards %v", got)
+	}
+}
+
+func TestAHostSeldomAsksWhileItsPublishesSucceed(t *testing.T) {
+	now := time.Now()
+	s := &spreader{open: []uint32{0, 1, 2}, asked: now.Add(-time.Minute)}
+	s.noteSaved(0, now.Add(-provenFor))
+	s.noteSaved(1, now)
+	s.noteSaved(7, now)
+	asks := 0
+	for range 10 * askEvery {
+		if proven := s.proven(now); proven == nil {
+			asks++
+		} else if !slices.Equal(proven, []uint32{1}) {
+			t.Fatalf("these count as well: %v", proven)
+		}
+	}
+	if asks != 10 {
+		t.Errorf("it has asked %d times", asks)
+	}
+}
