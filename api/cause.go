@@ -42,7 +42,7 @@ const TurnedAway Cause = "turned_away"
 // CatalogFull is a cause of QuotaExceeded. It is not the caller's quota that is used up, but the nodes' memory.
 const CatalogFull Cause = "catalog_full"
 
-// RetryHeader marks the retry of a call that was turned away. The node then serves new calls first.
+// RetryHeader marks a call that has waited or failed before. A node that is short of CPU serves new calls first.
 const RetryHeader = "Tidemark-Retry"
 
 // StoppedAnew is a cause of InvalidArgument. A resume does not name the present pause_version.

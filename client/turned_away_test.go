@@ -23,34 +23,58 @@ func (r request) turnAway() bool {
 	return true
 }
 
-func TestCallsThatAreTurnedAwayShareOneBudgetAndAllGetThroughLater(t *testing.T) {
-	const pins, watchedRetries = 200, 3
-	inVirtualTime(t, func(t *testing.T, f *fake, _ *client.Client, host *client.Host) {
-		var retries atomic.Int32
-		began := time.Now()
-		f.inject(func(r request) bool {
-			if r.name != "Pin" || retries.Load() >= watchedRetries {
-				return false
-			}
-			isRetry := r.r.Header.Get(api.RetryHeader) != ""
-			// The calls that are held back pay for four retries, and the first free one comes after 75 ms.
-			if isRetry && time.Since(began) > 75*time.Millisecond {
-				retries.Add(1)
-			}
-			return r.turnAway()
-		})
-		var callers sync.WaitGroup
-		for range pins {
-			callers.Go(func() {
-				if _, err := host.Pin(patient(t), snapshot); err != nil {
-					t.Error(err)
+func TestInAnOutageFewCallsAreRetriedAndAllGetThroughSoonAfterIt(t *testing.T) {
+	const pins, settlesIn, lasts = 200, 3 * time.Second, 13 * time.Second
+	for name, refuse := range map[string]fault{
+		"turned away": request.turnAway,
+		"unavailable": func(r request) bool { return r.refuse(api.Unavailable) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, func(t *testing.T, f *fake, _ *client.Client, host *client.Host) {
+				var retries atomic.Int32
+				began := time.Now()
+				f.inject(func(r request) bool {
+					if r.name != "Pin" || time.Since(began) >= lasts {
+						return false
+					}
+					if time.Since(began) > settlesIn {
+						retries.Add(1)
+						if r.r.Header.Get(api.RetryHeader) == "" {
+							t.Error("a late retry competes with new pins")
+						}
+					}
+					return refuse(r)
+				})
+				var callers sync.WaitGroup
+				for range pins {
+					callers.Go(func() {
+						if _, err := host.Pin(patient(t), snapshot); err != nil {
+							t.Error(err)
+						}
+					})
+				}
+				callers.Wait()
+				wantHolds(t, f, pins, pins)
+				if late := time.Since(began) - lasts; retries.Load() > 40 || late > time.Second {
+					t.Errorf("%d pins made %d tries in ten seconds, and the last ended %v after the outage", pins, retries.Load(), late)
 				}
 			})
-		}
-		callers.Wait()
-		wantHolds(t, f, pins, pins)
-		if sent := f.count("Pin"); sent > 2*pins+4+watchedRetries {
-			t.Errorf("%d pins took %d tries", pins, sent)
+		})
+	}
+}
+
+func TestACallThatHasWaitedAtTheNodeIsRetriedAtOnce(t *testing.T) {
+	const tries, waits = 5, 2 * time.Second
+	inVirtualTime(t, func(t *testing.T, f *fake, _ *client.Client, host *client.Host) {
+		f.injectFirst(tries, "Pin", func(r request) bool {
+			time.Sleep(waits)
+			return r.turnAway()
+		})
+		began := time.Now()
+		_, err := host.Pin(patient(t), snapshot)
+		check(t, err)
+		if paused := time.Since(began) - tries*waits; paused > 0 {
+			t.Errorf("the call spent %v in pauses", paused)
 		}
 	})
 }

@@ -53,6 +53,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Pacing the calls that need the store](pacing-calls-to-the-store.md)
 - [Slow and throttled stores](slow-stores.md)
 - [Overload](overload.md)
+- [One door](one-door.md)
 - [Cancelling abandoned pins](cancelling-pins.md)
 - [Calls in batches](batched-calls.md)
 - [Fewer packets and wake-ups](fewer-packets.md)

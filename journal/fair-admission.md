@@ -1,5 +1,7 @@
 # Fair admission
 
+*The governors and the waiting queues of this entry have since been [replaced](one-door.md).*
+
 Nodes limited each caller's memory, but not its rate. `go run ./lab/flood` shows what that meant. A quiet tenant starts
 100 sandboxes a second, on three nodes that have two cores each, while another floods them and never backs off.
 All figures are the quiet tenant's p99 for `Pin` and `AddLayers` together, in milliseconds, over 4 or 5 s.

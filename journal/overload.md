@@ -1,5 +1,7 @@
 # Overload
 
+*The door and the budget of this entry have since been [replaced](one-door.md).*
+
 ## The problem
 
 An overload outlasted its cause. A node admitted 16,384 calls whatever its speed, and Raft waited behind them in Go's run queue, so shards lost their leaders.

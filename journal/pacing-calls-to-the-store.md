@@ -1,5 +1,7 @@
 # Pacing the calls that need the store
 
+*The pacing of this entry has since been [replaced](one-door.md).*
+
 `TestPublishesThatWaitForTheStoreLeaveRoomForPins` failed on a busy machine, with "the node does not answer pings" or "the shard is changing its arbiter".
 It freezes the store and sends 6,000 publishes at once. The test has not changed. **It now fails less often, but it can still fail.**
 

@@ -19,7 +19,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // lastAllowedCore returns the highest core that this process may use.
@@ -101,7 +100,6 @@ func TestAbandonedReleasesDoNotOutlastAnOverload(t *testing.T) {
 
 // Thousands of callers of the bare API pin one snapshot through all nodes, and never back off.
 func TestAFloodOfBarePinsOnOneShardLeavesTheOtherServing(t *testing.T) {
-	bug := knownbug.Open(t, "bare-flood-reaches-other-shards")
 	const callers = 5000
 	cluster := localtest.Start(t, local.Options{Nodes: 3, Shards: 2, NodeCores: lastAllowedCore(t), Configure: func(_ int, c *config.Node) { c.CacheMiB = 32 }})
 	w := enter(t, cluster)
@@ -140,7 +138,7 @@ func TestAFloodOfBarePinsOnOneShardLeavesTheOtherServing(t *testing.T) {
 	stop()
 	calls.Wait()
 	if failed > 0 {
-		bug.Errorf("on the other shard, %d of %d holds were not granted and released within 5 s", failed, tried)
+		t.Errorf("on the other shard, %d of %d holds were not granted and released within 5 s", failed, tried)
 	}
 	w.restore(hot)
 	w.restore(other)

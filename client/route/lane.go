@@ -3,10 +3,9 @@ package route
 import (
 	"context"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/transport/door"
 )
 
 // laneWidth limits the calls in flight to one target. Each call may use a connection, so without a
@@ -20,6 +19,7 @@ type lane int
 
 const (
 	mostCalls  lane = iota
+	beginnings      // an overloaded node lets these wait, and serves the others first
 	storeCalls      // they wait for the store
 	fences          // they wait for every shard, and must get through an overload
 	heartbeats      // and roll calls; a host whose heartbeats wait may be fenced
@@ -68,38 +68,33 @@ func (l lane) whenAbandoned() lane {
 
 func (l lane) isAbandoned() bool { return l == abandoned || l == abandonedReleases }
 
-func (l lane) width() int64 {
-	if l.isAbandoned() {
-		return 1
+// laneOf returns the lane of a request whose target names none.
+func laneOf(request any) lane {
+	switch req := request.(type) {
+	case *api.CreateSandboxRequest:
+		return beginnings
+	case *api.PinRequest:
+		if !door.Opens(req) {
+			return beginnings
+		}
 	}
-	return laneWidth
+	return mostCalls
 }
 
-func (r *Router) lane(to target) *semaphore.Weighted {
-	lane, found := r.lanes.Load(to)
+// A laneState is what the calls of one lane of one shard share.
+type laneState struct {
+	slots
+	outage
+}
+
+func (r *Router) lane(to target) *laneState {
+	state, found := r.lanes.Load(to)
 	if !found {
-		lane, _ = r.lanes.LoadOrStore(to, semaphore.NewWeighted(to.lane.width()))
+		width := laneWidth
+		if to.lane.isAbandoned() {
+			width = 1
+		}
+		state, _ = r.lanes.LoadOrStore(to, &laneState{slots{free: width, freshFirst: to.lane == beginnings}, outage{scout: make(chan struct{}, 1)}})
 	}
-	return lane.(*semaphore.Weighted)
-}
-
-// A laneSlot tracks whether one call currently counts against its lane's limit.
-type laneSlot struct {
-	lane  *semaphore.Weighted
-	taken bool
-}
-
-func (p *laneSlot) take(ctx context.Context) (err error) {
-	if !p.taken {
-		err = p.lane.Acquire(ctx, 1)
-		p.taken = err == nil
-	}
-	return err
-}
-
-func (p *laneSlot) leave() {
-	if p.taken {
-		p.lane.Release(1)
-		p.taken = false
-	}
+	return state.(*laneState)
 }

@@ -39,10 +39,9 @@ const (
 )
 
 // A node is the Router's connection to one node, and what it knows about it. Router.mu guards all
-// fields but url and retries.
+// fields but url.
 type node struct {
-	url     string
-	retries *budget
+	url string
 
 	rank   uint64
 	client *mux.Client // nil while it is not in use
@@ -66,7 +65,7 @@ type node struct {
 func (r *Router) node(url string) *node {
 	n := r.known[url]
 	if n == nil {
-		n = &node{url: url, rank: rand.Uint64(), retries: newBudget()}
+		n = &node{url: url, rank: rand.Uint64()}
 		r.known[url] = n
 	}
 	return n

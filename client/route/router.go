@@ -4,6 +4,7 @@
 package route
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"crypto/tls"
@@ -21,6 +22,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/base/waits"
+	"github.com/tidemark/tidemark/internal/transport/door"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 	"github.com/tidemark/tidemark/internal/transport/socket"
 )
@@ -37,7 +39,7 @@ type Router struct {
 	seeds      []string
 	life       context.Context
 	stop       context.CancelFunc
-	lanes      sync.Map // target → *semaphore.Weighted
+	lanes      sync.Map // target → *laneState
 	confirming sync.Map // the set of the questions that confirmGroup is asking
 
 	mu      sync.Mutex
@@ -78,7 +80,7 @@ type attempt struct {
 
 	request     proto.Message
 	unencodable bool // the request could not be encoded
-	givesWay    bool
+	turnedAway  bool
 	mismatch    *mismatch
 	relayedTo   string
 	groups      string // as in api.GroupHeader
@@ -102,9 +104,6 @@ func (a *attempt) AnsweredBy(leader, groups string) {
 // Multiplexed implements mux.Try.
 func (a *attempt) Multiplexed() { a.multiplexed.Store(true) }
 
-// GivesWay implements mux.Try.
-func (a *attempt) GivesWay() bool { return a.givesWay }
-
 // observer is the HTTP client that the generated code uses. It records in each attempt what
 // happened to its request.
 type observer struct{ http *http.Client }
@@ -119,7 +118,7 @@ func (o observer) Do(req *http.Request) (*http.Response, error) {
 		a.unencodable = true
 		return nil, errors.ErrUnsupported
 	}
-	if a.givesWay {
+	if door.IsRetrying(a) {
 		req.Header.Set(api.RetryHeader, "1")
 	}
 	resp, err := o.send(req)
@@ -194,46 +193,45 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	var failed *node
 	var last error
 	var reconnections int
-	var turned turnedAway
 	var missing missingLayer
 	timeout := firstTimeout
-	if ctx.Value(abandonedKey{}) != nil {
+	began := time.Now()
+	to.lane = cmp.Or(to.lane, laneOf(req))
+	if ctx.Value(abandonedKey{}) != nil { // An overload leaves thousands of these, and nobody waits for them.
 		to.lane = to.lane.whenAbandoned()
+		ctx = door.Retrying(ctx)
 	}
-	slot := laneSlot{lane: r.lane(to)}
+	lane := r.lane(to)
+	slot := laneSlot{of: &lane.slots}
 	defer slot.leave()
 	for repeated := false; ; repeated = true {
-		if turned.by != nil {
-			slot.leave()
-			if err := turned.by.retries.wait(ctx, r.life); err != nil {
-				return nil, unanswered(err, last)
-			}
-		}
-		if err := slot.take(ctx); err != nil {
+		if err := slot.take(ctx, began); err != nil {
 			return nil, unanswered(err, last)
+		}
+		if time.Since(began) > overdueAfter && !door.IsRetrying(ctx) {
+			ctx = door.Retrying(ctx)
 		}
 		a, err := r.begin(ctx, to, failed, timeout)
 		if err != nil {
 			return nil, unanswered(err, last)
 		}
 		a.request = any(req).(proto.Message)
-		if !repeated && turned.heldBack(a) {
-			r.end(a, false, false, true)
-			last = errHeldBack
-			wait.Failed(last)
-			continue
-		}
-		a.givesWay = turned.givesWay(a)
 		resp, err := send(a.client, a, req)
 		if deposed := r.learnGroups(a); deposed {
 			err = fmt.Errorf("%s: %w", a.node.url, errEarlierGroup)
 			a.relayedTo = ""
 		}
-		turned.note(a, err)
+		a.turnedAway = err != nil && api.TurnedAway.In(err)
+		if !a.turnedAway {
+			noteTry(ctx, req)
+		}
 		cut := context.Cause(a)
 		refused := refusal(err, a.unencodable)
 		a.mismatch, _ = errors.AsType[*mismatch](err)
 		r.end(a, err == nil, refused != nil, cut != nil)
+		if err == nil || refused != nil && !refused.Reason.Retryable() {
+			lane.noteAnswer()
+		}
 		if a.mismatch != nil {
 			refused = r.misconfigured()
 		}
@@ -266,10 +264,6 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		if cut == errOverdue {
 			timeout *= 2
 		}
-		if turned.by != nil {
-			failed = nil
-			continue
-		}
 		// An overloaded leader is still the leader, so retrying through another node would only add
 		// work. The call also keeps its slot in the lane. Otherwise newer calls would overtake it
 		// for as long as the overload lasts.
@@ -285,7 +279,8 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		if cut == errDeposed {
 			continue // the new leader is known, so there is nothing to wait for
 		}
-		if err := pause.Wait(ctx); err != nil {
+		// A try that a node has kept waiting needs no pause. So a backlog waits there, and starts as soon as a core is free.
+		if err := lane.awaitRetry(ctx, r.life, pause.Next()-time.Since(a.started)); err != nil {
 			return nil, unanswered(err, last)
 		}
 		// An abandoned call keeps its slot while it pauses, which paces the whole lane. Then it
@@ -359,15 +354,18 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 		a.node.down = true
 		a.node.mismatch = a.mismatch
 	}
-	if succeeded && !a.long {
+	if (succeeded || a.turnedAway) && !a.long {
 		r.patience[a.lane].learn(now.Sub(a.started), a.patience)
 	}
 	if succeeded && a.shard >= 0 { // Even a node that is cut off answers some of the other calls.
 		a.node.served = now
+		if a.lane == storeCalls {
+			r.spreader.noteSaved(a.shard, now)
+		}
 	}
 	// A long call that succeeds is no sign of a slow node, and its next page is cheapest on the same one.
 	isSlow := now.Sub(a.started) > slowCall && !(a.long && succeeded)
-	if a.lane == mostCalls && isSlow {
+	if (a.lane == mostCalls || a.lane == beginnings) && isSlow {
 		r.avoidRelay(a.node, now.Sub(a.started), now)
 	}
 	switch {

@@ -159,7 +159,7 @@ func (r *Router) probeIfDown(n *node, now time.Time) {
 // probe asks a node for the topology, which shows both that it is alive and
 // who leads.
 func (r *Router) probe(n *node, now time.Time) {
-	if n.probing || now.Sub(n.probed) < probeEvery || n.retries.congested(now) {
+	if n.probing || now.Sub(n.probed) < probeEvery {
 		return
 	}
 	n.probing = true

@@ -34,7 +34,7 @@ type Feed struct {
 
 // NewFeed returns the feed of the arbiter that has an epoch.
 func NewFeed(archive bucketlog.Archive, epoch uint64, cache *Cache) *Feed {
-	readers := fair.NewQueue(fair.Limits{Places: 1, MaxCalls: 64, LongestTurn: time.Minute}, nil)
+	readers := fair.NewQueue(fair.Limits{Places: 1, MaxCalls: 64, LongestTurn: time.Minute})
 	return &Feed{archive: archive, epoch: epoch, cache: cache, readers: readers}
 }
 

@@ -105,7 +105,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		local.Grants = n.guard.Grants
 		local.Withdrawals = n.layers.Withdrawals()
 		local.Collector.Revoked = n.guard.IsRevoked
-		local.Admission = shard.NewAdmission(n.governor)
+		local.Admission = shard.NewAdmission()
 	}
 	local.Healthy = func() bool { return n.fitToLead() && local.Serving() == nil }
 	local.StoreStrain = n.layers.Strain

@@ -33,7 +33,6 @@ import (
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/server/auth"
-	"github.com/tidemark/tidemark/internal/server/fair"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/transport/socket"
@@ -65,7 +64,6 @@ type node struct {
 	// These are nil on a node without authentication.
 	credential *certs.Credential
 	guard      *auth.Guard
-	governor   *fair.Governor
 }
 
 // Run serves until ctx ends or the node cannot go on.
@@ -133,7 +131,6 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 			Catalog: n.router.Catalog(), Bucket: n.layers.Credentials(), Ring: n.keys.Ring(), Dir: c.Dir, Grants: c.Access.Grants, Log: log,
 			Peers: n.router.OtherNodes, ClockOffset: n.layers.ClockOffset,
 		})
-		n.governor = fair.NewGovernor(shard.TenantAllowance())
 		n.guard.Proofs = n.router.Proofs
 		n.credential.SetVet(n.guard.Vet)
 		n.credential.OtherClock = n.guard.Grants.Clocks.StoreNow

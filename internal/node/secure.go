@@ -68,7 +68,6 @@ func (n *node) secure(ctx context.Context, s *http.Server) (serve func(net.Liste
 	s.TLSConfig.GetConfigForClient = n.guard.AdmitHandshake
 	return func(listener net.Listener) error {
 		go n.guard.Run(ctx)
-		go n.governor.Run(ctx)
 		go n.watchCredential(ctx)
 		return s.ServeTLS(listener, "", "")
 	}

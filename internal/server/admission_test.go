@@ -7,7 +7,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// One connection is paced, so it takes many of them to fill a shard like this.
 func TestAShardThatIsFullOfPublishesAdmitsAPin(t *testing.T) {
 	c := calls{Router: &Router{}}
 	c.local[0].Store(&Local{})

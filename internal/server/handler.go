@@ -27,7 +27,7 @@ import (
 func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *auth.Guard, problems *health.Registry) {
 	registry := prometheus.NewRegistry()
 	admitter := newAdmitter()
-	entrance := door.New()
+	entrance := door.New(r.claimsOf)
 	r.guard = guard
 	r.observer = &status.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Health: problems, Latency: admitter.latency, Ask: r.describe}
 	r.observer.LacksStore = r.LacksStore
@@ -35,7 +35,8 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 	if r.config.Engine == config.EngineRaft {
 		r.observer.Replicas, r.observer.Founders = r.config.Replicas, len(r.config.Founders)
 	}
-	registry.MustRegister(r.observer.Metrics(r.leads), admitter.latency, doorMetric(entrance), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(r.observer.Metrics(r.leads), admitter.latency, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(doorMetrics(entrance)...)
 	if r.Buckets != nil {
 		registry.MustRegister(storeMetrics(r.Buckets.Budgets())...)
 	}
@@ -51,7 +52,7 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 		}),
 	)
 	mount := func(prefix string, service http.Handler) {
-		serveMux.Handle(prefix, throughDoor(entrance, validate(service)))
+		serveMux.Handle(prefix, validate(service))
 	}
 	muxConns := mux.NewHandler(services, admitter.admit)
 	muxConns.Door = entrance
@@ -63,6 +64,7 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(guard.Intercept)))
 		mount(api.NewAccessServiceHandler(guard, options))
 	}
+	options = connect.WithHandlerOptions(options, connect.WithInterceptors(throughDoor(entrance)))
 	mount(api.NewRepositoryServiceHandler(services, options))
 	mount(api.NewTenantServiceHandler(services, options))
 	mount(api.NewSandboxServiceHandler(services, options))

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/gather"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/server/auth"
+	"github.com/tidemark/tidemark/internal/transport/door"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 	"github.com/tidemark/tidemark/internal/transport/socket"
 )
@@ -79,6 +80,9 @@ func (p *peerClient) Do(req *http.Request) (*http.Response, error) {
 	api.StateNodeProtocol(req.Header, p.self)
 	if req.URL.Path == mux.Path {
 		return p.upgrade.Do(req)
+	}
+	if door.IsRetrying(req.Context()) {
+		req.Header.Set(api.RetryHeader, "1")
 	}
 	reply, err := p.calls.Do(req)
 	if err != nil {

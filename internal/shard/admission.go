@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/security/certs"
@@ -17,12 +16,12 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// Admission shares a shard among its callers and among tenants. In the zero value nothing waits.
+// Admission bounds what each caller and each tenant has under way on a shard, so that they leave room for the others
+// even if the shard or the store stalls. The node's door decides whose call starts next. In the zero value nothing is bounded.
 // journal/fair-admission.md has the reasons for the numbers.
 type Admission struct {
-	callers, tenants *fair.Queue
-	// present counts all of a tenant's calls, also those that wait in callers. No call waits in it.
-	present *fair.Queue
+	// present counts a tenant's calls, and hosts those of one host. No call waits in them.
+	present, hosts *fair.Queue
 	// storing is the same for the calls that may wait for the store, since the server has a lower limit for those.
 	storing *fair.Queue
 	// verifying bounds the requests that one caller's seals and publishes send to the store.
@@ -38,19 +37,13 @@ type Admission struct {
 	readersWait time.Duration
 }
 
-// TenantAllowance is for the governor that a node's shards share. It is about a quarter of what the
-// node can serve. With less, a thief who keeps a node busy could have an honest tenant slowed.
-func TenantAllowance() fair.Allowance {
-	return fair.Allowance{PlacesPerSecond: 1000 * float64(threads.Most())}
-}
-
 const usualReadersWait = time.Second
 
 // OpenAdmission is for a cluster without credentials, which cannot tell its callers apart, and so has no queues.
 func OpenAdmission() Admission { return Admission{readersWait: usualReadersWait} }
 
-// NewAdmission returns the queues for one shard. The governor is the node's.
-func NewAdmission(governor *fair.Governor) Admission {
+// NewAdmission returns the queues for one shard.
+func NewAdmission() Admission {
 	// Without this limit, a tenant's many hosts could have enough calls waiting to reach the server's
 	// limit for the shard, and the calls of all other tenants would be refused.
 	const maxPresent = 2048
@@ -58,43 +51,36 @@ func NewAdmission(governor *fair.Governor) Admission {
 	const allPresent = 5000
 	// This stays below the server's limit for seals, publishes and new layers. One tenant may have half of it.
 	const allStoring = 2600
-	// A reference keeps a place for about 40 ms on a busy node, so 1,024 allow a tenant 25,000 a second on each shard.
-	places := min(max(128*threads.Most(), 256), 1024)
+	// One host must not use up the share of a tenant whose sandbox it runs.
+	const maxOfHost = 512
 	return Admission{
-		present: fair.NewQueue(fair.Limits{Places: maxPresent, MaxCalls: maxPresent, SharedCalls: allPresent, LongestTurn: time.Minute}, nil),
-		storing: fair.NewQueue(fair.Limits{Places: maxPresent, MaxCalls: maxPresent, SharedCalls: allStoring, LongestTurn: time.Minute}, nil),
-		// This limit ensures that one host has only a few calls ahead of its tenant's other hosts.
-		callers:   fair.NewQueue(fair.Limits{Places: 16, MaxCalls: 512, LongestTurn: time.Second}, nil),
-		tenants:   fair.NewQueue(fair.Limits{Places: places, MaxCalls: places + 768, LongestTurn: 100 * time.Millisecond}, governor),
-		verifying: fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 512, LongestTurn: verifyTimeout}, nil),
-		listing:   fair.NewQueue(fair.Limits{Places: 1, MaxCalls: 512, LongestTurn: time.Minute}, nil),
+		present:   fair.NewQueue(fair.Limits{Places: maxPresent, MaxCalls: maxPresent, SharedCalls: allPresent, LongestTurn: time.Minute}),
+		storing:   fair.NewQueue(fair.Limits{Places: maxPresent, MaxCalls: maxPresent, SharedCalls: allStoring, LongestTurn: time.Minute}),
+		hosts:     fair.NewQueue(fair.Limits{Places: maxOfHost, MaxCalls: maxOfHost, LongestTurn: time.Minute}),
+		verifying: fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 512, LongestTurn: verifyTimeout}),
+		listing:   fair.NewQueue(fair.Limits{Places: 1, MaxCalls: 512, LongestTurn: time.Minute}),
 		holds:     newHoldLimit(maxHoldBytes),
-		replacing: fair.NewQueue(fair.Limits{Places: 32, MaxCalls: 128, LongestTurn: verifyTimeout}, nil),
-		checking:  fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 64, LongestTurn: verifyTimeout}, nil),
+		replacing: fair.NewQueue(fair.Limits{Places: 32, MaxCalls: 128, LongestTurn: verifyTimeout}),
+		checking:  fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 64, LongestTurn: verifyTimeout}),
 
 		readersWait: usualReadersWait,
 	}
 }
 
 // turns are the turns that one request has in the queues.
-type turns struct{ storing, present, caller, tenant *fair.Turn }
+type turns struct{ storing, present, host *fair.Turn }
 
 func (t turns) end() {
-	t.tenant.End()
-	t.caller.End()
+	t.host.End()
 	t.present.End()
 	t.storing.End()
 }
 
-// admit waits for the turn of a request that has been authorised, or denied. A new layer costs one place.
-func (a Admission) admit(ctx context.Context, caller *api.Caller, permit grants.Permit, denied error, cost int) (t turns, err error) {
-	tenant := chargedTenant(caller, permit, denied)
-	t.present, err = a.present.Enter(ctx, tenant, 1)
-	if err == nil {
-		t.caller, err = a.callers.Enter(ctx, limitedName(caller), cost)
-	}
-	if err == nil {
-		t.tenant, err = a.tenants.Enter(ctx, tenant, cost)
+// admit counts a request that has been authorised, or denied. It never waits.
+func (a Admission) admit(ctx context.Context, caller *api.Caller, permit grants.Permit, denied error) (t turns, err error) {
+	t.present, err = a.present.Enter(ctx, chargedTenant(caller, permit, denied), 1)
+	if err == nil && certs.Role(caller.GetRole()) == certs.Host {
+		t.host, err = a.hosts.Enter(ctx, caller.Name, 1)
 	}
 	if err != nil {
 		t.end()
@@ -103,12 +89,12 @@ func (a Admission) admit(ctx context.Context, caller *api.Caller, permit grants.
 }
 
 // admitToStore is admit for a request that may wait for the store.
-func (a Admission) admitToStore(ctx context.Context, caller *api.Caller, permit grants.Permit, denied error, cost int) (turns, error) {
+func (a Admission) admitToStore(ctx context.Context, caller *api.Caller, permit grants.Permit, denied error) (turns, error) {
 	storing, err := a.storing.Enter(ctx, chargedTenant(caller, permit, denied), 1)
 	if err != nil {
 		return turns{}, err
 	}
-	t, err := a.admit(ctx, caller, permit, denied, cost)
+	t, err := a.admit(ctx, caller, permit, denied)
 	if err != nil {
 		storing.End()
 		return turns{}, err
@@ -126,19 +112,12 @@ func (a Admission) admitSeal(ctx context.Context, caller *api.Caller) (*fair.Tur
 	return a.storing.Enter(ctx, share, 1)
 }
 
-// chargedTenant is tenantOf, except that a denied request counts against no tenant.
+// chargedTenant is tenantOf, except that a denied request counts against no tenant. A host that needs no grant is a tenant of its own.
 func chargedTenant(caller *api.Caller, permit grants.Permit, denied error) string {
 	if denied != nil {
 		return ""
 	}
-	return tenantOf(caller, permit)
-}
-
-func pinCost(req *api.PinRequest) int {
-	if req.Presign && !req.PackUrls {
-		return 4
-	}
-	return 1
+	return cmp.Or(tenantOf(caller, permit), limitedName(caller))
 }
 
 // limitedName returns the name of a host's or a user's share. Others have none.

@@ -9,13 +9,12 @@ import (
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
 	"github.com/tidemark/tidemark/internal/server/fair"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestFloodingTenantsLeaveRoomInAShard(t *testing.T) {
 	const serversLimit = 16384 / 3
 	for _, flooders := range []int{3, 8} {
-		present := NewAdmission(nil).present
+		present := NewAdmission().present
 		var all []turns
 		for tenant := range flooders {
 			for range serversLimit {
@@ -43,7 +42,7 @@ func TestFloodingTenantsLeaveRoomInAShard(t *testing.T) {
 // Each flooding tenant has many keys, and none of its seals ends, as when the store stalls.
 func TestFloodingTenantsLeaveRoomForAnothersSeals(t *testing.T) {
 	const serversLimit = 8192 / 3
-	s := &Shard{Admission: NewAdmission(nil)}
+	s := &Shard{Admission: NewAdmission()}
 	var admitted []Call
 	seal := func(tenant string, key int) error {
 		caller := &api.Caller{Role: string(certs.User), Credential: tenant + strconv.Itoa(key), Write: []string{tenant}}
@@ -65,7 +64,7 @@ func TestFloodingTenantsLeaveRoomForAnothersSeals(t *testing.T) {
 		t.Errorf("the shard has %d seals, and another tenant's got %v", len(admitted), err)
 	}
 	publish := func(tenant string) error {
-		_, err := s.Admission.admitToStore(t.Context(), &api.Caller{Role: string(certs.User)}, grants.Permit{Namespace: tenant}, nil, 1)
+		_, err := s.Admission.admitToStore(t.Context(), &api.Caller{Role: string(certs.User)}, grants.Permit{Namespace: tenant}, nil)
 		return err
 	}
 	if flooders, honest := publish("a"), publish("honest"); api.ReasonOf(flooders) != api.Overloaded || honest != nil {
@@ -83,8 +82,7 @@ func TestFloodingTenantsLeaveRoomForAnothersSeals(t *testing.T) {
 
 // Each tenant takes half of what the earlier ones have left.
 func TestTenantsThatFloodInTurnLeaveRoomInAShard(t *testing.T) {
-	bug := knownbug.Open(t, "many-tenants-fill-a-shard")
-	a := NewAdmission(nil)
+	a := NewAdmission()
 	for calls, queue := range map[string]*fair.Queue{"pin": a.present, "publish": a.storing} {
 		for tenant := range 20 {
 			var err error
@@ -93,7 +91,25 @@ func TestTenantsThatFloodInTurnLeaveRoomInAShard(t *testing.T) {
 			}
 		}
 		if _, err := queue.Enter(t.Context(), "honest", 1); err != nil {
-			bug.Errorf("another tenant's only %s got %v", calls, err)
+			t.Errorf("another tenant's only %s got %v", calls, err)
 		}
+	}
+}
+
+func TestHostsThatFloodWithNoGrantsLeaveRoomInAShard(t *testing.T) {
+	const serversLimit = 8192 / 3
+	a := NewAdmission()
+	publish := func(host string) error {
+		_, err := a.admitToStore(t.Context(), &api.Caller{Role: string(certs.Host), Name: host}, grants.Permit{}, nil)
+		return err
+	}
+	admitted := 0
+	for host := range 100 {
+		for publish(strconv.Itoa(host)) == nil {
+			admitted++
+		}
+	}
+	if err := publish("honest"); err != nil || admitted >= serversLimit {
+		t.Errorf("the shard has %d publishes, and another host's got %v", admitted, err)
 	}
 }

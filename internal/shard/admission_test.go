@@ -15,12 +15,12 @@ import (
 // The server allows a shard about 5,400 calls in progress, and refuses the rest whoever makes them.
 func TestATenantsManyHostsLeaveRoomOnTheShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		admission := NewAdmission(nil)
+		admission := NewAdmission()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		admit := func(host, namespace string) error {
 			caller := &api.Caller{Role: string(certs.Host), Name: host}
-			_, err := admission.admit(ctx, caller, grants.Permit{Terms: &api.Terms{Namespace: namespace}}, nil, 1)
+			_, err := admission.admit(ctx, caller, grants.Permit{Terms: &api.Terms{Namespace: namespace}}, nil)
 			return err
 		}
 		var inProgress atomic.Int64

@@ -73,6 +73,6 @@ func TestACountDoesNotMissTheRequestsThatAreUnderWay(t *testing.T) {
 
 // AllowNoHolds puts every host at its limit.
 func (s *Shard) AllowNoHolds() {
-	s.Admission = NewAdmission(nil)
+	s.Admission = NewAdmission()
 	s.Admission.holds = newHoldLimit(0)
 }

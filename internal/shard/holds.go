@@ -67,7 +67,7 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 		}
 	}
 	applyPermit(&pin.Request, permit, denied)
-	c.turn, err = s.Admission.admit(ctx, req.Caller, permit, denied, pinCost(req))
+	c.turn, err = s.Admission.admit(ctx, req.Caller, permit, denied)
 	if err != nil {
 		return err
 	}

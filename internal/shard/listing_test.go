@@ -10,7 +10,7 @@ import (
 func TestListingsRestAndWaitOnlyForTheirOwnShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const page = 10 * time.Millisecond
-		admission := NewAdmission(nil)
+		admission := NewAdmission()
 		list := func(share string) {
 			if err := admission.listInTurn(t.Context(), share, func() { time.Sleep(page) }); err != nil {
 				t.Error(err)

@@ -39,7 +39,7 @@ func (s *Shard) decideOpenNew(ctx context.Context, req *api.PinRequest, anchors 
 	}
 	permit, mayRead, denied := s.Grants.OpenNewSandbox(req, creation.Name.Namespace)
 	applyPermit(&creation.Request, permit, denied)
-	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, pinCost(req))
+	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied)
 	if err != nil {
 		return none, err
 	}

@@ -59,7 +59,7 @@ func (c *openCall) Prepare(ctx context.Context) (err error) {
 	c.permit, c.denied = s.Grants.OpenSandbox(req)
 	applyPermit(&open.Request, c.permit, c.denied)
 	open.Access = accessToOpen(req.Caller, c.permit.Terms)
-	c.turn, err = s.Admission.admit(ctx, req.Caller, c.permit, c.denied, pinCost(req))
+	c.turn, err = s.Admission.admit(ctx, req.Caller, c.permit, c.denied)
 	if err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (s *Shard) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinR
 	}
 	permit, denied := s.forwardedPermit(&api.AddForwardedRequest{Terms: req.Terms, Refusal: req.Refusal, RefusalMessage: req.RefusalMessage})
 	applyPermit(&open.Request, permit, denied)
-	turn, err := s.Admission.admit(ctx, req.Request.Caller, permit, denied, pinCost(req.Request))
+	turn, err := s.Admission.admit(ctx, req.Request.Caller, permit, denied)
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func (c *publishCall) Prepare(ctx context.Context) error {
 	c.decision = c.decidePublish
 	c.fearsLosses = true
 	c.onlyRetry = denied != nil // only a retry can succeed, and that needs neither the store nor other shards
-	c.admitted, err = s.Admission.admitToStore(ctx, req.Caller, permit, denied, 1)
+	c.admitted, err = s.Admission.admitToStore(ctx, req.Caller, permit, denied)
 	if err != nil || c.onlyRetry {
 		return err
 	}

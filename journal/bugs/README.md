@@ -24,8 +24,8 @@ Models found these. The counts above leave them out, except that a few were open
 |---|--:|--:|--:|
 | Lost data | 101 | 96 | 5 |
 | Wrong answer | 99 | 95 | 4 |
-| Hole | 19 | 13 | 6 |
-| Hang | 95 | 85 | 10 |
+| Hole | 19 | 15 | 4 |
+| Hang | 95 | 86 | 9 |
 | Leak | 33 | 25 | 8 |
 | Slight | 70 | 65 | 5 |
 
@@ -241,9 +241,9 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | The guard of imports passes private addresses in NAT64 or 6to4 form, and reserved networks. | Fixed | `TestOnlyPublicAndAllowedOriginsPass` in `internal/image` | A registry in a reserved network needs `--import-from`. | [Journal](../../journal/bugs/the-import-guard-passed-translated-addresses.md) |
 | Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss` or a salvage. | Fixed in part | `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess`, `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` and `TestASalvageGivesAReleasedHoldNoMoreAccess` in `test` | Each renewal checks its proof, and reads the bucket if its shard is down. An admin's release of a granted hold writes an object. | [Journal](../../journal/bugs/a-released-hold-still-reads.md) |
 | Hole | A tenant that calls its uploads merges stores twice its quota. | Open | `TestAFalseMergeGetsNoMoreThanTheQuota` in `test` |  | [Journal](../../journal/bugs/a-deleted-layer-can-be-uploaded-again.md) |
-| Hole | Three flooding tenants fill a shard's limit on calls, which refuses everybody's. | Fixed in part | `TestFloodingTenantsLeaveRoomInAShard` in `internal/shard` | Several busy tenants each get fewer calls at once. | [Journal](../../journal/bugs/three-tenants-filled-a-shards-limit-on-calls.md) |
+| Hole | Three flooding tenants fill a shard's limit on calls, which refuses everybody's. | Fixed | `TestFloodingTenantsLeaveRoomInAShard` in `internal/shard` | Several busy tenants each get fewer calls at once. | [Journal](../../journal/bugs/three-tenants-filled-a-shards-limit-on-calls.md) |
 | Hole | Two flooding tenants fill a shard's limit on seals and publishes. | Fixed | `TestFloodingTenantsLeaveRoomForAnothersSeals` in `internal/shard` | One tenant can have 1,300 such calls in a shard, and not 2,048. | [Journal](../../journal/bugs/two-tenants-filled-a-shards-limit-on-seals.md) |
-| Hole | A dozen tenants that flood a stalled shard in turn fill its limits. | Open | `TestTenantsThatFloodInTurnLeaveRoomInAShard` in `internal/shard` |  | [Journal](../../journal/bugs/two-tenants-filled-a-shards-limit-on-seals.md) |
+| Hole | A dozen tenants that flood a stalled shard in turn fill its limits. | Fixed | `TestTenantsThatFloodInTurnLeaveRoomInAShard` in `internal/shard` |  | [Journal](../../journal/bugs/two-tenants-filled-a-shards-limit-on-seals.md) |
 | Hole | If no disk survives, restoring a backup undoes later revocations. | Open | `TestRestoringABackupWithNoDiskRevivesNoKey` in `test` |  | [Journal](../../journal/bugs/restoring-a-backup-undid-revocations.md) |
 | Hole | Restoring a backup undid later revocations in silence. | Fixed | `TestRestoringABackupKeepsTheRevocationsOnTheDisks` in `test` | None. | [Journal](../../journal/bugs/restoring-a-backup-undid-revocations.md) |
 | Hole | After `keys rotate` and `keys add-root`, the old keys still read new names and labels from the bucket. | Fixed | `TestTheLogIsWrittenUnderTheNewestRootKey`, `TestAChangeOfKeyIsFollowedByABase` and `TestARootKeyThatANodeHasYetToHearOfIsNotLost` in `internal/shipper` | If every copy of the newest root key is lost, so is the log's past, and only the nodes' disks have the catalog. | [Journal](../../journal/bugs/the-log-stays-under-the-first-root-key.md) |
@@ -280,7 +280,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A VM whose changed memory was larger than the free room of the state disk could not be saved. | Fixed | `TestAVMWithMoreMemoryThanTheStateDiskIsSaved` in `internal/agent` | Only on a full disk: the memory is uploaded twice, and an untracked VM stays paused for the first upload. | [Journal](../../journal/bugs/a-capture-needs-room-for-all-changed-memory.md) |
 | Hang | Failed captures kept their room, so that no VM was saved, even with `--no-vm`. | Fixed | `TestTwoVMsWhoseCapturesHaveFailedAreSavedInTurn`, `TestDisksAreSavedWithoutAVMWhoseCaptureHasFilledTheDisk` in `internal/agent` | On a full disk, `--no-vm` first waits for the volume's earlier checkpoints. | [Journal](../../journal/bugs/failed-captures-keep-their-room.md) |
 | Hang | A fault that begins just as Firecracker is paused, and lasts over 30 s, leaves it unable to be saved. | Fixed in part | `TestAFirecrackerIsSavedAlthoughAProcessorStallsThroughItsPause`, `TestAFirecrackerCanBeSavedAfterAFaultThatMetItsPause` in `internal/agent` | Such a pause lasts until the store is back. | [Journal](../../journal/bugs/an-outage-ruined-a-firecrackers-pauses.md) |
-| Hang | Callers that flood one shard and never back off stop the other shards of their nodes. | Open | `TestAFloodOfBarePinsOnOneShardLeavesTheOtherServing` in `test` | None. | [Journal](../../journal/bugs/a-flood-of-one-shard-reaches-the-others.md) |
+| Hang | Callers that flood one shard and never back off stop the other shards of their nodes. | Fixed | `TestAFloodOfBarePinsOnOneShardLeavesTheOtherServing` in `test` | A node reads each call before it decides about it. | [Journal](../../journal/bugs/a-flood-of-one-shard-reaches-the-others.md) |
 | Hang | A fork of a sandbox whose base was given up waited until its timeout. | Fixed | `TestAForkOfASandboxWithALostBaseIsRefused` in `test` | One more read to open or fork a sandbox that has no checkpoint. | [Journal](../../journal/bugs/a-fork-of-a-lost-base-never-ended.md) |
 | Hang | A merge can need room for all of a volume's data, so checkpoints stop at depth 60 on a smaller state disk. | Fixed | `TestCheckpointsGoOnWhenAVolumeOutgrowsTheStateDisk` in `internal/agent` | A layer for which the disk has no room is compressed up to four times. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
 | Hang | The cache can take the room that a checkpoint needs. | Fixed | `TestTheCacheLeavesRoomForACheckpoint` in `internal/agent` | Writes and checkpoints evict the cache. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |

@@ -1,9 +1,9 @@
 # Callers that flood one shard and never back off stop the other shards of their nodes
 
 - **Bugs:** bare-flood-reaches-other-shards
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestAFloodOfBarePinsOnOneShardLeavesTheOtherServing` in `test`
-- **Cost:** None.
+- **Cost:** A node reads each call before it decides about it.
 - **Found by:** A model that ran [sixty machines](../run-at-scale.md), and one that tried to reproduce that on one.
 
 ## How it showed
@@ -20,14 +20,14 @@ Each run had six shards on three cores, and loaded one shard for 35 s or more. E
 In each run, the first probes after the load were all served, on the hot shard too. So the calls that were abandoned kept nobody out.
 All nodes shared one core in the last run, which makes it worse than separate machines would be. The full network links of the sixty machines were not reproduced.
 
-## What causes it
+## What caused it
 
-A node that is short of CPU turns calls away before it reads them, so it does not know their shard. A caller that repeats at once gets far more tries than one that backs off, and each refusal costs CPU as well.
+A node that was short of CPU turned calls away before it read them, so it did not know their shard. A caller that repeated at once got far more tries than one that backed off, and each refusal cost CPU as well.
 
-## Why it is open
+## How it was fixed
 
 [Holding each refusal over HTTP for a second](../../lab/alternatives/slow-refusals.patch) paces such callers. The test then had 3 of 10 and 4 of 6 failures, against 5 of 5. That is no fix, and it would delay well-behaved callers.
-The door would have to know a call's shard or its caller, and share its room among those.
+[The door](../one-door.md) now reads a call first, lets the shards take turns, and keeps a surplus call waiting for 2 s. All of the test's holds were then served. A flood that fills the network is still beyond it.
 
 ## What did not show
 

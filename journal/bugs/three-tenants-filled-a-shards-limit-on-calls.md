@@ -1,6 +1,6 @@
 # Three tenants filled a shard's limit on calls
 
-- **Status:** fixed for pins and other calls that need only the catalog
+- **Status:** fixed
 - **Tests:** `TestFloodingTenantsLeaveRoomInAShard` in `internal/shard`
 - **Cost:** Two busy tenants can have about 1,670 calls each in a shard, and three 1,250. One still has 2,048.
 - **Found by:** A model that read [the notes on admission](../fair-admission.md).
@@ -21,5 +21,5 @@ A lower limit for each tenant would only have moved the hole to four or five ten
 
 ## What is left
 
-By reading, these remain. About a dozen tenants that flood one after another, while no call ends, take all the places. Seals and publishes [got the same fix later](two-tenants-filled-a-shards-limit-on-seals.md).
+Seals and publishes [got the same fix later](two-tenants-filled-a-shards-limit-on-seals.md), which also tells what became of a dozen tenants that flood in turn.
 Floods from many addresses and tiny TLS records were not tried.

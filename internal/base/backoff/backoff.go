@@ -21,10 +21,14 @@ type Backoff struct{ step time.Duration }
 // overload.
 func (b *Backoff) Lengthen() { b.step *= 2 }
 
-// Wait sleeps for a random time, or until ctx ends. The time grows by a factor of 1.5 rather than
-// 2, so that a request notices soon when an election is over.
-func (b *Backoff) Wait(ctx context.Context) error {
+// Next returns a random time to wait. It grows by a factor of 1.5 rather than 2, so that a request notices soon when an election is over.
+func (b *Backoff) Next() time.Duration {
 	b.step = min(max(b.step+b.step/2, first), longest)
-	clock.Sleep(ctx, b.step/2+rand.N(b.step/2))
+	return b.step/2 + rand.N(b.step/2)
+}
+
+// Wait sleeps for the next time, or until ctx ends.
+func (b *Backoff) Wait(ctx context.Context) error {
+	clock.Sleep(ctx, b.Next())
 	return ctx.Err()
 }

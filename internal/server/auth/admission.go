@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/internal/transport/door"
 	"github.com/tidemark/tidemark/internal/transport/limit"
 )
 
@@ -20,17 +21,15 @@ import (
 // must take some before its request is read. journal/fair-admission.md has the reasons for the
 // numbers.
 var (
-	hostLimits = fair.Limits{Places: 32, MaxCalls: 8192, ShortestTurn: 10 * time.Millisecond, LongestTurn: 100 * time.Millisecond}
+	hostLimits = fair.Limits{Places: 32, MaxCalls: 8192, ShortestTurn: 10 * time.Millisecond, LongestTurn: longestTurn}
 	// Users get more places, because one scheduler makes calls for many hosts.
-	userLimits = fair.Limits{Places: 64, MaxCalls: 8192, ShortestTurn: 10 * time.Millisecond, LongestTurn: 100 * time.Millisecond}
+	userLimits = fair.Limits{Places: 64, MaxCalls: 8192, ShortestTurn: 10 * time.Millisecond, LongestTurn: longestTurn}
 	// A listing can keep a core busy for longer than LongestTurn above. So it also needs a place in
 	// this queue, which it keeps until it is done.
 	listingLimits = fair.Limits{Places: 4 * usualListingPlaces, MaxCalls: 256, LongestTurn: time.Minute}
 )
 
-// callerAllowance is what a caller keeps while its node is short of CPU. The fixed limits above are
-// for a large node, and one caller could fill a small one within them.
-var callerAllowance = fair.Allowance{PlacesPerSecond: 1000, Share: 0.2}
+const longestTurn = 100 * time.Millisecond
 
 // handshakeLimits allow each address 256 TLS handshakes a second for each core, which takes about a
 // tenth of the node's CPU. The limits grow with the number of cores, because a whole fleet may be
@@ -222,20 +221,37 @@ func expectedSize(req *http.Request) int {
 	return size
 }
 
-// end finishes a visit, given the outcome of the call. A refused call keeps its places for the
-// longest turn, which slows down a caller who sends calls that achieve nothing. A visit that is
-// never ended keeps them for that long too.
+// leaveToDoor gives back the places of a call that the door paces, so that none is kept while the call waits there or for the bucket.
+// A host's calls still have a highest rate. A user's have none, since one scheduler may be making the whole cluster's forks.
+func (v visit) leaveToDoor() {
+	switch {
+	case !door.Paces(v.call), listingPlaces(v.call) > 0:
+	case v.who != nil && v.who.Role == certs.User:
+		v.turn.EndAfter(0)
+	default:
+		v.turn.End()
+	}
+}
+
+// end finishes a visit, given the outcome of the call. A refused call is fined, which slows down a caller
+// who sends calls that achieve nothing. A visit that is never ended keeps its places for as long.
 func (v visit) end(err error) {
 	switch api.ReasonOf(err) {
 	case api.Unauthenticated, api.PermissionDenied, api.NotGranted, api.GrantLapsed:
 		if !v.relayed(err) {
 			v.guard.denials.add(v, err)
 		}
-	case api.Overloaded:
-		if v.who != nil && v.who.Role == certs.Host {
-			v.turn.EndAfter(penaltyTurn)
-		}
+		v.turn.Fine(longestTurn)
 	case api.InvalidArgument, api.QuotaExceeded, api.LayerNotSealed:
+		v.turn.Fine(longestTurn)
+	case api.Overloaded:
+		switch {
+		case v.turn.Age() >= longestTurn: // Its wait has paced its caller.
+		case v.who != nil && v.who.Role == certs.Host:
+			v.turn.Fine(penaltyTurn)
+		default:
+			v.turn.Fine(longestTurn)
+		}
 	default:
 		v.turn.End()
 	}

@@ -36,16 +36,19 @@ func TestEveryRequestThatNamesItsCallerIsOverwritten(t *testing.T) {
 	})
 }
 
+const unlimited = 100_000
+
 // callsInASecond makes one call after another, each with the same outcome, on synctest's clock.
-func callsInASecond(t *testing.T, outcome error, callers ...*certs.Identity) (calls int) {
+func callsInASecond(t *testing.T, call string, outcome error, callers ...*certs.Identity) (calls int) {
 	synctest.Test(t, func(t *testing.T) {
 		g := New(Options{Dir: t.TempDir(), Log: slog.Default()})
-		for began := time.Now(); time.Since(began) < time.Second && calls < 1_000_000; calls++ {
+		for began := time.Now(); time.Since(began) < time.Second && calls <= unlimited; calls++ {
 			who := callers[calls%len(callers)]
-			v, err := g.admit(t.Context(), visit{guard: g, who: who, call: api.RepositoryServicePinProcedure}, shareOf(who), muxCallCost, 0)
+			v, err := g.admit(t.Context(), visit{guard: g, who: who, call: call}, shareOf(who), muxCallCost, 0)
 			if err != nil {
 				t.Fatal(err)
 			}
+			v.leaveToDoor()
 			v.end(outcome)
 		}
 	})
@@ -53,6 +56,7 @@ func callsInASecond(t *testing.T, outcome error, callers ...*certs.Identity) (ca
 }
 
 func TestEachCallerHasOneShareForAllItsCalls(t *testing.T) {
+	const pin = api.RepositoryServicePinProcedure
 	host := caller(certs.Host, "a")
 	sameHost := caller(certs.Host, "a")
 	sameHost.ID = "renewed"
@@ -60,12 +64,14 @@ func TestEachCallerHasOneShareForAllItsCalls(t *testing.T) {
 		return &certs.Identity{ID: id, Role: certs.User, IsKey: true, Namespaces: []string{"ml"}}
 	}
 	for name, c := range map[string]struct{ got, want int }{
-		"a host":                   {callsInASecond(t, nil, host), 3200},
-		"two hosts":                {callsInASecond(t, nil, host, caller(certs.Host, "b")), 6400},
-		"a host's two credentials": {callsInASecond(t, nil, host, sameHost), 3200},
-		"a tenant's two keys":      {callsInASecond(t, nil, key("1"), key("2")), 6400},
-		"denied calls":             {callsInASecond(t, api.Errorf(api.NotGranted, "no"), host), 320},
-		"invalid calls":            {callsInASecond(t, api.Errorf(api.InvalidArgument, "no"), host), 320},
+		"a host":                         {callsInASecond(t, pin, nil, host), 3200},
+		"two hosts":                      {callsInASecond(t, pin, nil, host, caller(certs.Host, "b")), 6400},
+		"a host's two credentials":       {callsInASecond(t, pin, nil, host, sameHost), 3200},
+		"a tenant's two keys":            {callsInASecond(t, api.RepositoryServiceGetTopologyProcedure, nil, key("1"), key("2")), 6400},
+		"a key's calls through the door": {callsInASecond(t, pin, nil, key("1")), unlimited},
+		"a key's denied calls":           {callsInASecond(t, pin, api.Errorf(api.PermissionDenied, "no"), key("1")), 640},
+		"denied calls":                   {callsInASecond(t, pin, api.Errorf(api.NotGranted, "no"), host), 320},
+		"invalid calls":                  {callsInASecond(t, pin, api.Errorf(api.InvalidArgument, "no"), host), 320},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s: %d calls in a second, want %d", name, c.got, c.want)

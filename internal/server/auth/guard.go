@@ -54,7 +54,6 @@ type Guard struct {
 	log     *slog.Logger
 
 	hostQueue, userQueue, listingQueue, handshakeQueue *fair.Queue
-	governor                                           *fair.Governor
 }
 
 // Options are what a Guard needs.
@@ -75,16 +74,14 @@ type Options struct {
 
 // New returns a guard. Call Start and Run next.
 func New(o Options) *Guard {
-	governor := fair.NewGovernor(callerAllowance)
 	g := &Guard{
 		catalog: o.Catalog, bucket: o.Bucket, ring: o.Ring, log: o.Log,
-		governor:       governor,
 		hosts:          newHosts(o.Catalog),
 		revoked:        openRevocations(o.Bucket, o.Peers, o.Dir),
-		hostQueue:      fair.NewQueue(hostLimits, governor),
-		userQueue:      fair.NewQueue(userLimits, governor),
-		listingQueue:   fair.NewQueue(listingLimits, nil),
-		handshakeQueue: fair.NewQueue(handshakeLimits(), nil),
+		hostQueue:      fair.NewQueue(hostLimits),
+		userQueue:      fair.NewQueue(userLimits),
+		listingQueue:   fair.NewQueue(listingLimits),
+		handshakeQueue: fair.NewQueue(handshakeLimits()),
 		denials:        newDenials(o.Dir, o.Log),
 	}
 	g.Grants = &grants.Checker{Required: o.Grants, Keys: apikey.NewVerifier(g.rootKey), Revoked: g.revoked.contains}
@@ -113,7 +110,6 @@ func (g *Guard) IsRevoked(id string) bool { return g.revoked.contains(id) }
 
 // Run keeps the guard's knowledge fresh until ctx ends.
 func (g *Guard) Run(ctx context.Context) {
-	go g.governor.Run(ctx)
 	task.Run(ctx, g.log, []task.Task{
 		{Name: "list revoked credentials", Step: g.revoked.refresh},
 		{Name: "ask the other nodes for revoked credentials", Step: g.revoked.askPeers},
@@ -252,6 +248,7 @@ func (g *Guard) run(ctx context.Context, who *certs.Identity, procedure string, 
 func (g *Guard) Intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		v := visitIn(ctx)
+		v.leaveToDoor()
 		var reply connect.AnyResponse
 		err := g.run(ctx, v.who, req.Spec().Procedure, req.Any(), func() (_ any, err error) {
 			reply, err = next(ctx, req)
@@ -294,6 +291,7 @@ func (t *trunk) Allow(ctx context.Context, procedure string, size int) (done fun
 	if err == nil && procedure != "" {
 		err = v.guard.allow(v.who, procedure)
 	}
+	v.leaveToDoor()
 	// If a node's certificate is at fault, close the connection instead of only refusing the call. The caller would just
 	// retry on this connection, and a new one may use a newer certificate.
 	if err != nil && (v.who.Role == certs.Node || v.guard.wasShownToRevoked(v.who)) {

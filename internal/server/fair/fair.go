@@ -20,7 +20,7 @@ type Limits struct {
 	// MaxCalls limits a caller's calls, including those that wait. Any more are refused.
 	MaxCalls int
 	// SharedCalls, if set, limits the running calls of all callers together. A caller is refused once it
-	// has as many as are left free, so several busy callers still leave room for another.
+	// has as many as are left free, so several busy callers still leave room for another. Its first call is never refused.
 	SharedCalls int
 	// A call keeps its places for at least ShortestTurn, which limits the rate of quick calls.
 	// It loses them after LongestTurn even if it is not done, so that calls which wait for a
@@ -30,23 +30,20 @@ type Limits struct {
 
 // A Queue has the places of all callers. It is safe for concurrent use. A nil Queue has no limit.
 type Queue struct {
-	limits   Limits
-	governor *Governor
+	limits Limits
 
 	mu      sync.Mutex
 	shares  map[string]*share
 	running int // the sum of the shares' counts
 }
 
-// NewQueue returns an empty queue. The governor may be nil.
-func NewQueue(limits Limits, governor *Governor) *Queue {
-	return &Queue{limits: limits, governor: governor, shares: map[string]*share{}}
-}
+// NewQueue returns an empty queue.
+func NewQueue(limits Limits) *Queue { return &Queue{limits: limits, shares: map[string]*share{}} }
 
 // A Turn represents the places that one call occupies or is waiting for. A nil Turn has none.
 type Turn struct {
 	share *share
-	cost  int // as it was asked for, and from its beginning as the governor has priced it
+	cost  int
 	// The turn occupies its places from began until ends. Both fields are guarded by Queue.mu.
 	began, ends time.Time
 	isRunning   bool // it counts towards SharedCalls
@@ -79,12 +76,17 @@ func (q *Queue) Enter(ctx context.Context, caller string, cost int) (*Turn, erro
 func (q *Queue) join(caller string, cost int) *Turn {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	return q.shareOf(caller).add(min(cost, q.limits.Places), time.Now())
+}
+
+// shareOf needs the lock.
+func (q *Queue) shareOf(caller string) *share {
 	s := q.shares[caller]
 	if s == nil {
 		s = newShare(q, caller)
 		q.shares[caller] = s
 	}
-	return s.add(cost, time.Now())
+	return s
 }
 
 func (t *Turn) giveUp() {
@@ -108,6 +110,28 @@ func (t *Turn) EndAfter(d time.Duration) {
 	if t != nil {
 		t.endAt(time.Now().Add(d))
 	}
+}
+
+// Fine takes the turn's places for a while, even if it has lost them and none is free. The caller's next calls then wait.
+func (t *Turn) Fine(d time.Duration) {
+	if t == nil {
+		return
+	}
+	t.EndAfter(0)
+	q := t.share.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	s := q.shareOf(t.share.name)
+	s.begun = append(s.begun, &Turn{share: s, cost: t.cost, ends: time.Now().Add(d)})
+	s.taken += t.cost
+}
+
+// Age returns how long ago the turn began.
+func (t *Turn) Age() time.Duration {
+	if t == nil {
+		return 0
+	}
+	return time.Since(t.began)
 }
 
 func (t *Turn) endAt(when time.Time) {

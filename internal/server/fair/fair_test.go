@@ -2,7 +2,6 @@ package fair
 
 import (
 	"context"
-	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -38,7 +37,7 @@ func TestAFloodWaitsOnlyBehindItself(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const rounds = 10
-				q := NewQueue(limits, nil)
+				q := NewQueue(limits)
 				var flood sync.WaitGroup
 				for range rounds * limits.Places {
 					flood.Go(func() {
@@ -67,7 +66,7 @@ func TestAFloodWaitsOnlyBehindItself(t *testing.T) {
 
 func TestTooManyWaitingCallsAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := NewQueue(limits, nil)
+		q := NewQueue(limits)
 		ctx, cancel := context.WithCancel(t.Context())
 		for range limits.MaxCalls {
 			go func() { _, _ = q.Enter(ctx, "busy", 1000) }()
@@ -84,87 +83,21 @@ func TestTooManyWaitingCallsAreRefused(t *testing.T) {
 	})
 }
 
-func TestTheGovernorSlowsOnlyAHeavyCallerThatDelaysALightOne(t *testing.T) {
-	for name, c := range map[string]struct {
-		congested  bool
-		other      int
-		wantSlowed bool
-	}{
-		"congested, beside a light caller": {true, 1, true},
-		"with CPU to spare":                {false, 1, false},
-		"alone":                            {true, 0, false},
-		"beside its equal":                 {true, 1000, false},
-	} {
-		g := NewGovernor(Allowance{PlacesPerSecond: 500})
-		for range 10 {
-			g.weigh("busy", 1000)
-			if c.other > 0 {
-				g.weigh("other", c.other)
-			}
-			g.step(c.congested)
+func TestAFineDelaysTheNextCallsOfACallerThatHasGivenItsPlacesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(limits)
+		var turns []*Turn
+		for range 2 * limits.Places {
+			turn, _ := q.Enter(t.Context(), "denied", 1)
+			turn.EndAfter(0)
+			turns = append(turns, turn)
 		}
-		if slowed := g.weigh("busy", 1) > 1; slowed != c.wantSlowed {
-			t.Errorf("%s: slowed is %v", name, slowed)
+		time.Sleep(time.Minute) // The queue forgets the caller meanwhile.
+		for _, turn := range turns {
+			turn.Fine(time.Second)
 		}
-		if cost := g.weigh("other", 1); cost != 1 {
-			t.Errorf("%s: the other caller's call costs %d", name, cost)
+		if waited := wait(t, q, "denied"); waited != time.Second {
+			t.Errorf("the next call waited for %v", waited)
 		}
-		for range 100 {
-			g.step(false)
-		}
-		if len(g.use) > 0 || g.weigh("busy", 1000) != 1000 {
-			t.Errorf("%s: it has not returned to rest", name)
-		}
-	}
-}
-
-// A scheduler makes more calls than any one host, and must not be slowed when the fleet as a whole fills a node.
-func TestTheGovernorSparesACallerWithinItsShare(t *testing.T) {
-	for hosts, wantSlowed := range map[int]bool{10: true, 1000: false} {
-		g := NewGovernor(Allowance{PlacesPerSecond: 500, Share: 0.2})
-		for range 10 {
-			g.weigh("scheduler", 1000)
-			for host := range hosts {
-				g.weigh(strconv.Itoa(host), 10)
-			}
-			g.step(true)
-		}
-		if slowed := g.weigh("scheduler", 1) > 1; slowed != wantSlowed {
-			t.Errorf("beside %d hosts, slowed is %v", hosts, slowed)
-		}
-	}
-}
-
-func (g *Governor) weigh(caller string, cost int) int {
-	g.note(caller, cost)
-	return g.price(caller, cost)
-}
-
-func TestACallerThatIsAloneIsNeverSlowed(t *testing.T) {
-	for perStep := range 100 {
-		g := NewGovernor(Allowance{PlacesPerSecond: 500})
-		for range 50 {
-			for range perStep {
-				if cost := g.weigh("alone", 1); cost != 1 {
-					t.Fatalf("at %d calls in each step, one costs %d", perStep, cost)
-				}
-			}
-			g.step(true)
-		}
-	}
-}
-
-func TestRefusedCallsDoNotKeepACallerSlowed(t *testing.T) {
-	g := NewGovernor(Allowance{PlacesPerSecond: 500})
-	q := NewQueue(Limits{Places: 1, MaxCalls: 1, LongestTurn: time.Hour}, g)
-	for range 10 {
-		for range 1000 {
-			_, _ = q.Enter(t.Context(), "retrying", 1) // all but the first are refused
-		}
-		g.weigh("light", 1)
-		g.step(true)
-	}
-	if cost := g.weigh("retrying", 1); cost != 1 {
-		t.Errorf("after one call was served, the next costs %d", cost)
-	}
+	})
 }

@@ -33,7 +33,7 @@ func newShare(q *Queue, name string) *share {
 
 // add returns a turn that has begun or is waiting, or nil if there are too many.
 func (s *share) add(cost int, now time.Time) *Turn {
-	if !s.fits(s.price(cost)) {
+	if !s.fits(cost) {
 		s.takeBack(now)
 	}
 	if len(s.begun)+len(s.waiting) >= s.queue.limits.MaxCalls || s.crowdsOthers() {
@@ -51,7 +51,7 @@ func (s *share) add(cost int, now time.Time) *Turn {
 
 func (s *share) crowdsOthers() bool {
 	shared := s.queue.limits.SharedCalls
-	return shared > 0 && s.running >= shared-s.queue.running
+	return shared > 0 && s.running >= max(shared-s.queue.running, 1)
 }
 
 func (s *share) stopCounting(turn *Turn) {
@@ -64,17 +64,10 @@ func (s *share) stopCounting(turn *Turn) {
 
 func (s *share) fits(cost int) bool { return s.taken+cost <= s.queue.limits.Places }
 
-func (s *share) price(cost int) int {
-	return min(s.queue.governor.price(s.name, cost), s.queue.limits.Places)
-}
-
 func (s *share) tryToBegin(turn *Turn, now time.Time) bool {
-	price := s.price(turn.cost)
-	if !s.fits(price) {
+	if !s.fits(turn.cost) {
 		return false
 	}
-	s.queue.governor.note(s.name, turn.cost)
-	turn.cost = price
 	turn.began = now
 	turn.ends = now.Add(s.queue.limits.LongestTurn)
 	s.begun = append(s.begun, turn)

@@ -1,208 +1,231 @@
-// Package door turns calls away from a node that is short of CPU, before any work is done for them.
-// Go's scheduler has no priorities, so Raft's heartbeats wait behind every call that is let in.
-// journal/overload.md has the measurements.
+// Package door decides when each call starts. Go's scheduler has no priorities, so a node that started every call at once
+// would keep Raft waiting behind them. Instead it starts calls only as fast as its cores get through them, and the others wait in
+// lines that take turns. docs/internals/admission.md explains the policy, and journal/one-door.md how it came about.
 package door
 
 import (
+	"container/list"
+	"context"
 	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/delay"
 	"github.com/tidemark/tidemark/internal/base/threads"
-	"github.com/tidemark/tidemark/internal/transport/limit"
 )
-
-// A rank says how many calls a congested node may be working on, for each of its cores, and still admit this one.
-type rank int
 
 const (
-	// exempt calls are few, or come from calls that were admitted, or must get through an overload.
-	exempt rank = 0
-	// retried calls were turned away before. They get what room is left, so that a backlog delays no new caller.
-	retried rank = 64
-	// beginning calls lead to more calls.
-	beginning rank = 256
-	// finishing calls end what an admitted call has begun.
-	finishing rank = 512
+	// A round starts this many calls for each core, which is a few milliseconds of work. Smaller rounds make smaller
+	// commits, and so lower the capacity. Rounds are at least shortestRound apart.
+	roundForEachCore = 64
+	shortestRound    = time.Millisecond
+	// If the cores have stayed busy for longestRound, a small round begins all the same, so that other work cannot shut the door.
+	leastForEachCore = 4
+	longestRound     = 20 * time.Millisecond
+
+	// A tenant with fewer calls waiting for a shard is not causing the overload, so none of them waits for others to finish their work.
+	fewCalls = 8
+	// A call that begins something gives way to newer ones once it has waited for overdueAfter.
+	overdueAfter = 100 * time.Millisecond
+	// LongestWait is how long a call waits before it is turned away. That paces the callers that retry at once.
+	LongestWait = 2 * time.Second
 )
 
-// mostRetries is a further limit for retried calls, which counts only those. With more of them,
-// a backlog would keep the node full, and new calls slow, for as long as it lasted.
-const mostRetries rank = 4
+// turnsOf says how many calls of a stage start for each overdue one, while all stages have calls waiting.
+var turnsOf = [stages]int{finishing: 256, continuing: 64, beginning: 4, overdue: 1}
 
-// A Call is what is known of a call before its request is read.
-type Call struct {
-	Procedure         string
-	IsRetry, FromNode bool
+// A Waiter is a call that waits without a goroutine. It is continued once: with nil to start it, or else with its refusal.
+type Waiter interface {
+	batch.Step
+	// Err is not nil once the caller has gone.
+	Err() error
 }
 
-func (c Call) rank() rank {
-	switch c.Procedure {
-	case api.RepositoryServicePinProcedure, api.RepositoryServiceAddLayersProcedure, api.RepositoryServiceGetNameProcedure,
-		api.RepositoryServiceGetSnapshotProcedure, api.RepositoryServiceGetLayerProcedure, api.RepositoryServiceDeleteSnapshotProcedure:
-		if c.IsRetry {
-			return retried
-		}
-		return beginning
-	case api.RepositoryServiceReleaseProcedure, api.RepositoryServiceSealProcedure, api.RepositoryServicePublishProcedure:
-		return finishing
-	}
-	return exempt
-}
-
-const (
-	// A call counts for one or two periods at most. One that takes longer waits for something other than the CPU.
-	period = 200 * time.Millisecond
-	// The node is congested for a period after a goroutine has waited this long for a core.
-	longestDelay = 5 * time.Millisecond
-	probeEvery   = 5 * time.Millisecond
-	// A node's cores may be slow, or shared with other processes. So if goroutines wait for longer than usualDelay,
-	// the room for calls that are not finishing shrinks in proportion, until it is mostNarrowing times smaller.
-	usualDelay    = 15 * time.Millisecond
-	mostNarrowing = 16
-	// A crowd that comes after a calm may be only a burst, so at first all its calls rank as finishing.
-	burstLasts = 300 * time.Millisecond
-	calmAfter  = time.Second
-)
-
-// A crowd counts the calls in progress that began in this period, and in the last.
-type crowd [2]int
-
-// A Door is safe for concurrent use. A nil Door admits every call.
+// A Door is safe for concurrent use. A nil Door lets every call start at once.
 type Door struct {
-	cores  int
-	opened time.Time
-	probe  func(due time.Time) time.Duration // tests replace it
+	cores    int
+	claimsOf func(request any) Claims
+	// awaitIdle is that of package delay, unless a test has replaced it.
+	awaitIdle func(limit time.Duration) bool
 
-	mu     sync.Mutex
-	period int64
-	// Calls that need the store pile up when it is slow, so they are counted apart, and leave room for pins.
-	needingStore, others      crowd
-	retries                   crowd     // these are in one of the other two as well
-	probeDue                  time.Time // zero unless a probe is under way
-	congestedUntil            time.Time
-	waited                    time.Duration // by the last probes
-	crowdedSince, lastCrowded time.Time
-	turnedAway                int64
+	mu         sync.Mutex
+	room       int  // how many more calls may start in this round
+	turning    bool // a goroutine is in turn
+	lines      [stages]line
+	turnsLeft  [stages]int
+	arrivals   list.List // of *waiting, the oldest first
+	turnedAway int64
 }
 
-// New returns the door of this process.
-func New() *Door {
-	return &Door{cores: threads.Most(), opened: time.Now(), probe: delay.ForACore}
+type waiting struct {
+	Waiter
+	call    Call
+	path    path
+	since   time.Time
+	arrival *list.Element
+	place   place
 }
 
-// A Pass belongs to a call in progress. Its zero value needs no Leave, but allows one.
-type Pass struct {
-	door    *Door
-	crowd   *crowd
-	period  int64
-	isRetry bool
+// New returns the door of this process. It asks claimsOf only about the requests that must wait.
+func New(claimsOf func(request any) Claims) *Door {
+	cores := threads.Most()
+	return &Door{cores: cores, claimsOf: claimsOf, room: roundForEachCore * cores, awaitIdle: delay.NewIdleWatch().Await}
 }
 
-// Enter admits a call, or turns it away.
-func (d *Door) Enter(c Call) (Pass, error) {
-	rank := c.rank()
-	if d == nil || rank == exempt {
-		return Pass{}, nil
+// Admits reports whether a call may start at once. Otherwise it must Join or Wait.
+func (d *Door) Admits(c Call) bool {
+	if d == nil || !Paces(c.Procedure) {
+		return true
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	now := time.Now()
-	d.age(now)
-	d.startProbe(now)
-	crowd := &d.others
-	if limit.NeedsStore(c.Procedure) {
-		crowd = &d.needingStore
+	if d.room <= 0 || d.arrivals.Len() > 0 {
+		return false
 	}
-	full := d.exceeds(crowd, d.narrowed(rank, now))
-	if rank == retried {
-		full = full || d.exceeds(&d.retries, mostRetries)
+	d.room -= c.weight()
+	if d.room <= roundForEachCore*d.cores/2 { // So a node with idle cores has the next round ready in time.
+		d.startTurning()
 	}
-	if full && d.congested(now) && !d.absorbsBurst(crowd, now) {
-		d.turnedAway++
-		return Pass{}, c.refusal()
-	}
-	crowd[0]++
-	if rank == retried {
-		d.retries[0]++
-	}
-	return Pass{d, crowd, d.period, rank == retried}, nil
+	return true
 }
 
-// Leave ends the call.
-func (p Pass) Leave() {
-	if p.door == nil {
-		return
+// Join puts a call in its line. The caller bounds how many wait.
+func (d *Door) Join(c Call, waiter Waiter) {
+	w := &waiting{Waiter: waiter, call: c, path: d.claimsOf(c.Request).path()}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	w.since = time.Now()
+	w.arrival = d.arrivals.PushBack(w)
+	stage := c.stage()
+	if stage != overdue && d.countTenants(w.path) < fewCalls {
+		stage = finishing
 	}
-	p.door.mu.Lock()
-	defer p.door.mu.Unlock()
-	if age := p.door.period - p.period; age < int64(len(p.crowd)) {
-		p.crowd[age]--
-		if p.isRetry {
-			p.door.retries[age]--
-		}
+	d.lines[stage].add(w)
+	d.startTurning()
+}
+
+// countTenants returns how many calls of a path's tenant wait for its shard. It needs the lock.
+func (d *Door) countTenants(p path) (calls int) {
+	for s := range stages {
+		calls += d.lines[s].count(p[:2])
+	}
+	return calls
+}
+
+// Wait returns nil once a call may start.
+func (d *Door) Wait(ctx context.Context, c Call) error {
+	if d.Admits(c) {
+		return nil
+	}
+	w := &sleeper{ctx, make(chan error, 1)}
+	d.Join(c, w)
+	select {
+	case err := <-w.outcome:
+		return err
+	case <-ctx.Done():
+		return c.Refusal()
 	}
 }
 
-// TurnedAway returns how many calls the door has turned away.
+// A sleeper is the Waiter of a goroutine.
+type sleeper struct {
+	context.Context
+	outcome chan error
+}
+
+func (s *sleeper) Continue(_ *batch.Batch, err error) { s.outcome <- err }
+
+// Waiting returns how many calls wait now.
+func (d *Door) Waiting() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.arrivals.Len()
+}
+
+// TurnedAway returns how many calls have waited in vain.
 func (d *Door) TurnedAway() int64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.turnedAway
 }
 
-func (d *Door) age(now time.Time) {
-	present := int64(now.Sub(d.opened) / period)
-	for range min(present-d.period, int64(len(d.others))) {
-		d.needingStore = crowd{0, d.needingStore[0]}
-		d.others = crowd{0, d.others[0]}
-		d.retries = crowd{0, d.retries[0]}
-	}
-	d.period = present
-}
-
-func (d *Door) exceeds(c *crowd, r rank) bool { return c[0]+c[1] >= int(r)*d.cores }
-
-// absorbsBurst notes that the node is crowded, and reports whether it admits a call all the same.
-func (d *Door) absorbsBurst(c *crowd, now time.Time) bool {
-	if now.Sub(d.lastCrowded) > calmAfter {
-		d.crowdedSince = now
-	}
-	d.lastCrowded = now
-	return now.Sub(d.crowdedSince) < burstLasts && !d.exceeds(c, finishing)
-}
-
-// startProbe does nothing unless the door could close, so that only a crowded node pays for probes.
-func (d *Door) startProbe(now time.Time) {
-	const least = retried / mostNarrowing
-	crowded := d.exceeds(&d.others, least) || d.exceeds(&d.needingStore, least)
-	if crowded && d.probeDue.IsZero() {
-		d.probeDue = now.Add(probeEvery)
-		go d.measure(d.probeDue)
+// startTurning needs the lock.
+func (d *Door) startTurning() {
+	if !d.turning {
+		d.turning = true
+		go d.turn()
 	}
 }
 
-func (d *Door) narrowed(r rank, now time.Time) rank {
-	if r == finishing || d.probeDue.IsZero() {
-		return r
+// turn begins one round after another, until no call waits and the last round has room left.
+func (d *Door) turn() {
+	for more := true; more; {
+		began := time.Now()
+		room := leastForEachCore * d.cores
+		if idle := d.awaitIdle(longestRound); idle {
+			room = roundForEachCore * d.cores
+		}
+		var outcomes []outcome
+		outcomes, more = d.beginRound(room, time.Now())
+		batch.Run(outcomes, nil)
+		if more {
+			time.Sleep(shortestRound - time.Since(began))
+		}
 	}
-	waited := max(d.waited, now.Sub(d.probeDue), usualDelay)
-	return max(rank(time.Duration(r)*usualDelay/waited), r/mostNarrowing)
 }
 
-func (d *Door) congested(now time.Time) bool {
-	return now.Before(d.congestedUntil) || now.Sub(d.probeDue) > longestDelay
+// An outcome is a call that leaves its line, with its refusal if it is not to start.
+type outcome struct {
+	waiter  Waiter
+	refusal error
 }
 
-func (d *Door) measure(due time.Time) {
-	waited := d.probe(due)
+func (o outcome) Continue(b *batch.Batch, _ error) { o.waiter.Continue(b, o.refusal) }
+
+func (d *Door) beginRound(room int, now time.Time) (outcomes []outcome, more bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.probeDue = time.Time{}
-	d.waited = max(waited, d.waited*3/4)
-	if waited > longestDelay {
-		d.congestedUntil = time.Now().Add(period)
+	leave := func(w *waiting, refusal error) {
+		w.place.leave()
+		d.arrivals.Remove(w.arrival)
+		outcomes = append(outcomes, outcome{w.Waiter, refusal})
+	}
+	for e := d.arrivals.Front(); e != nil && now.Sub(e.Value.(*waiting).since) >= LongestWait; e = d.arrivals.Front() {
+		w := e.Value.(*waiting)
+		d.turnedAway++
+		leave(w, w.call.Refusal())
+	}
+	d.room = max(d.room, room)
+	for d.room > 0 && d.arrivals.Len() > 0 {
+		stage := d.nextStage()
+		w := d.lines[stage].first()
+		switch {
+		case w.Err() != nil:
+			leave(w, w.call.Refusal())
+		case stage == beginning && now.Sub(w.since) > overdueAfter:
+			w.place.leave()
+			d.lines[overdue].add(w)
+		default:
+			d.turnsLeft[stage]--
+			d.room -= w.call.weight()
+			w.place.endTurn()
+			leave(w, nil)
+		}
+	}
+	d.turning = d.room <= roundForEachCore*d.cores/2
+	return outcomes, d.turning
+}
+
+// nextStage returns the latest stage that has both a call and a turn left. Some call must be waiting.
+func (d *Door) nextStage() stage {
+	for {
+		for s := range stages {
+			if d.turnsLeft[s] > 0 && !d.lines[s].isEmpty() {
+				return s
+			}
+		}
+		d.turnsLeft = turnsOf
 	}
 }
 
@@ -213,10 +236,9 @@ var (
 	errOverloaded = api.Errorf(api.Overloaded, refusalText)
 )
 
-// refusal gives the cause that puts a call in its client's queue of retries. A finishing call must not wait there.
-// A node that relays a call may have tried it elsewhere before, so its caller must not hear that the call had no effect.
-func (c Call) refusal() error {
-	if c.FromNode || c.rank() == finishing {
+// Refusal is the error of a call that has not started. It says that the try has had no effect, unless a node has relayed the call. That node may have tried it elsewhere before.
+func (c Call) Refusal() error {
+	if c.FromNode {
 		return errOverloaded
 	}
 	return errTurnedAway

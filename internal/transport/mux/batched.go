@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/transport/door"
 )
 
 // A Starter makes a call in steps, with no goroutine of its own. In the end it calls either Answer or Repeat.
@@ -82,6 +83,9 @@ func (c *Call) Context() context.Context {
 	if c.ctx == nil {
 		// The calls have no parent context, whose lock they would all contend for.
 		c.ctx, c.cancel = context.WithDeadline(context.Background(), c.deadline())
+		if c.isRetry {
+			c.ctx = door.Retrying(c.ctx)
+		}
 	}
 	if c.Err() != nil {
 		c.cancel()
@@ -92,15 +96,7 @@ func (c *Call) Context() context.Context {
 // Repeat makes the whole call in a goroutine, through the Handler's Wrapper and Services.
 func (c *Call) Repeat() {
 	c.Context()
-	switch {
-	case c.paced && c.hasCredit:
-		c.session.backlog.refund()
-		fallthrough
-	case c.paced:
-		c.session.pace(c.job)
-	default:
-		c.session.start(c.job)
-	}
+	c.session.start(c.job)
 }
 
 // Answer ends the call. Its reply is written at the end of the batch. The context is Hurry, or that of Context.
@@ -118,7 +114,7 @@ func (c *Call) Answer(ctx context.Context, b *batch.Batch, route string, reply p
 
 // dispatch starts a call whose request has been read.
 func (s *session) dispatch(b *batch.Batch, c *Call) {
-	if !s.mayBatch(c) {
+	if s.Start == nil || len(*c.payload) > maxBatched {
 		c.Repeat()
 		return
 	}
@@ -127,15 +123,26 @@ func (s *session) dispatch(b *batch.Batch, c *Call) {
 		c.Repeat()
 		return
 	}
-	s.Start(b, c)
+	c.hasEntered = true
+	if s.Door.Admits(c.atDoor()) {
+		s.Start(b, c)
+		return
+	}
+	c.Await((*afterDoor)(c))
+	s.Door.Join(c.atDoor(), c)
 }
 
-func (s *session) mayBatch(c *Call) bool {
-	if s.Start == nil || len(*c.payload) > maxBatched {
-		return false
+// An afterDoor is the step that follows a call's wait at the door.
+type afterDoor Call
+
+func (a *afterDoor) Continue(b *batch.Batch, err error) {
+	c := (*Call)(a)
+	s := c.session
+	if err == nil {
+		s.Start(b, c)
+	} else if mustFlush := s.conclude(&c.job, "", nil, c.atDoor().Refusal()); mustFlush {
+		b.AtEnd(s)
 	}
-	c.hasCredit = c.paced && s.backlog.takeCredit(c.began)
-	return !c.paced || c.hasCredit
 }
 
 // vet decodes and checks a request without waiting.

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/transport/door"
 )
 
 const (
@@ -24,6 +25,9 @@ const (
 	// after maxQuiet such ticks. An idle connection sends nothing.
 	tick     = 500 * time.Millisecond
 	maxQuiet = 5
+
+	// abandonedWait is how long a call may outlast its deadline, to learn that it has had no effect.
+	abandonedWait = 50 * time.Millisecond
 
 	dialTimeout = 3 * time.Second
 	// A proxy may swallow the upgrade, so calls wait no longer than this for the first dial.
@@ -41,6 +45,7 @@ var (
 	errGarbled = errors.New("the reply is garbled")
 	errClosed  = errors.New("the client is closed")
 
+	errLate             = api.TurnedAway.Errorf(api.Overloaded, "the node was too short of CPU to start the call in time")
 	errRepeatTurnedAway = api.Errorf(api.Overloaded, "the node is too short of CPU to send its reply; back off and retry with the same token")
 )
 
@@ -141,8 +146,6 @@ type Listener interface {
 type Try interface {
 	// Multiplexed says that the request goes on the mux connection.
 	Multiplexed()
-	// GivesWay reports whether the node should serve new calls first.
-	GivesWay() bool
 }
 
 func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req, plain func(context.Context, *Req) (*Reply, error)) (*Reply, error) {
@@ -183,11 +186,13 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 	if method >= t.methods {
 		return plain(ctx, req)
 	}
-	if try, ok := ctx.(Try); ok {
+	try, isTry := ctx.(Try)
+	if isTry {
 		try.Multiplexed()
-		if try.GivesWay() {
-			method |= retryFlag
-		}
+	}
+	mayHold := method == pin || method == addLayers
+	if door.IsRetrying(ctx) {
+		method |= retryFlag
 	}
 	number, answer := t.expect()
 	err := t.send(number, method, nil, any(req).(proto.Message))
@@ -216,7 +221,22 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 		// The call stays in t.waiting, so that watch still detects a silent node even if callers
 		// give up quickly.
 		_ = t.send(number, abandon, nil, nil) // a frame with no payload cannot fail to encode
+		if mayHold && isTry && ctx.Err() == context.DeadlineExceeded && isTurnedAway(ctx, answer) {
+			return nil, errLate
+		}
 		return nil, ctx.Err()
+	}
+}
+
+// isTurnedAway waits briefly for the answer to an abandoned call. If the call was still at the door, its caller need not
+// repeat it later only to release its hold. That is the usual end of a surplus call in an overload.
+func isTurnedAway(ctx context.Context, answer <-chan frame) bool {
+	select {
+	case f := <-answer:
+		defer f.done()
+		return f.kind == failedWithCause && api.TurnedAway.In(decodeReply(ctx, f, nil))
+	case <-time.After(abandonedWait):
+		return false
 	}
 }
 

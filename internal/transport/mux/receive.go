@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/panics"
-	"github.com/tidemark/tidemark/internal/transport/door"
 	"github.com/tidemark/tidemark/internal/transport/limit"
 	"github.com/tidemark/tidemark/internal/transport/poll"
 )
@@ -170,9 +169,8 @@ func (s *session) receiveCall(ctx context.Context, b *batch.Batch, f frame, size
 		return errMustWait
 	}
 	s.paidFrames = min(s.paidFrames+1, maxPaidFrames)
-	var pass door.Pass
 	if refusal == nil {
-		pass, refusal = s.admit(procedure, isRetry, reserved)
+		refusal = s.account.ReserveFor(procedure, reserved)
 	}
 	if refusal != nil {
 		ended(refusal)
@@ -183,29 +181,14 @@ func (s *session) receiveCall(ctx context.Context, b *batch.Batch, f frame, size
 	}
 	var err error
 	f.payload, err = s.readPayload(size)
-	paced := s.backlog != nil && limit.NeedsStore(procedure)
-	c := &Call{job: job{frame: f, session: s, reserved: reserved, pass: pass, ended: ended, paced: paced}, began: time.Now()}
+	c := &Call{job: job{frame: f, session: s, reserved: reserved, ended: ended, isRetry: isRetry}, began: time.Now()}
 	if err == nil && !s.register(c) {
 		err = errors.ErrUnsupported
 	}
 	if err != nil {
 		s.account.Release(reserved)
-		pass.Leave()
 		return err
 	}
 	s.dispatch(b, c)
 	return nil
-}
-
-// admit takes a call through the door, and reserves its memory.
-func (s *session) admit(procedure string, isRetry bool, bytes int) (door.Pass, error) {
-	pass, err := s.Door.Enter(door.Call{Procedure: procedure, IsRetry: isRetry, FromNode: s.fromNode})
-	if err != nil {
-		return pass, err
-	}
-	err = s.account.ReserveFor(procedure, bytes)
-	if err != nil {
-		pass.Leave()
-	}
-	return pass, err
 }

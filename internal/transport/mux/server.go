@@ -36,7 +36,7 @@ type Wrapper func(ctx context.Context, procedure string, header http.Header, cal
 // A Handler accepts mux connections. Closing an http.Server does not end them; ending
 // its BaseContext does.
 type Handler struct {
-	// Door may turn calls away, and Start may make them in batches. Set them before the handler is used.
+	// Door may have calls wait, and Start may make them in batches. Set them before the handler is used.
 	Door  *door.Door
 	Start Starter
 
@@ -178,9 +178,6 @@ type session struct {
 	// Only whoever reads uses these. paidFrames is how many more pings or abandons are free.
 	paidFrames int
 	readErr    error
-	// backlog is nil if the client is a node. Its connection carries the calls of many callers,
-	// and the failures of one must not delay the others.
-	backlog *backlog
 
 	calls   sync.Mutex
 	running map[uint32]*Call
@@ -189,22 +186,22 @@ type session struct {
 
 type job struct {
 	frame
-	session   *session
-	ctx       context.Context // nil while the call is batched
-	request   proto.Message   // once it is decoded, the frame has no payload
-	pass      door.Pass
-	reserved  int         // in the caller's account
-	ended     func(error) // from Allow
-	paced     bool        // it goes through the session's backlog
-	hasCredit bool        // from that backlog's takeCredit
+	session    *session
+	ctx        context.Context // nil while the call is batched
+	request    proto.Message   // once it is decoded, the frame has no payload
+	reserved   int             // in the caller's account
+	ended      func(error)     // from Allow
+	isRetry    bool
+	hasEntered bool // through the door
+}
+
+func (j *job) atDoor() door.Call {
+	return door.Call{Procedure: j.session.methods[j.kind].procedure, Request: j.request, IsRetry: j.isRetry, FromNode: j.session.fromNode}
 }
 
 func (h *Handler) newSession(l *framedConn, header http.Header) *session {
 	s := &session{Handler: h, framedConn: l, header: header, running: map[uint32]*Call{}}
 	s.fromNode = header.Get(api.FromHeader) != ""
-	if !s.fromNode {
-		s.backlog = newBacklog(time.Now())
-	}
 	return s
 }
 
@@ -262,6 +259,11 @@ func (s *session) run(j *job) (reply proto.Message, route string, err error) {
 		if err := s.checker.Check(ctx, m.procedure, j.request); err != nil {
 			return err
 		}
+		if !j.hasEntered {
+			if err := s.Door.Wait(ctx, j.atDoor()); err != nil {
+				return err
+			}
+		}
 		reply, err = m.call(ctx, j.request)
 		return s.checker.CheckReply(ctx, j.request, reply, err)
 	})
@@ -282,7 +284,6 @@ func (s *session) conclude(j *job, route string, reply proto.Message, err error)
 	if j.payload != nil {
 		j.done()
 	}
-	j.pass.Leave()
 	s.account.Release(j.reserved)
 	s.calls.Lock()
 	if cancel := s.running[j.call].cancel; cancel != nil {
@@ -291,9 +292,6 @@ func (s *session) conclude(j *job, route string, reply proto.Message, err error)
 	delete(s.running, j.call)
 	s.calls.Unlock()
 	j.ended(err)
-	if j.paced {
-		s.backlog.ended(err, time.Now())
-	}
 	mayRide := j.kind == ridingRelease && err == nil
 	if mayRide && s.unsentBytes() == 0 { // Otherwise a write is due anyway.
 		if queued := s.queueRider(j.call, succeeded, appendRoute(make([]byte, 0, 64), route), reply); queued {
