@@ -48,3 +48,21 @@ Moving the setting under `[testing]` would have kept every test as it was, and e
 - The two shards of `internal/shard/pair_test.go` answer a ticket that is on no roll, and have the stored flag.
 - The upgrade tests stop all nodes. `TestUpgrade` still fails no request under load, and first shows that one node alone is refused.
 - The audit's recoveries, the torture's loss of a majority and the promise check's outage run with the defaults.
+
+## A second reading
+
+A model that wrote none of these changes read each against its original. Its verdicts are **model-labelled**, and it planted no bug.
+
+| Change | Verdict |
+|---|---|
+| The tests that start on 0.3 and are upgraded at their crash | As strict, and they now cover the upgrade too. The clean stop in `TestOnlyAnUncleanStopPausesDeletion` exercises only 0.3, so the sample `format-12-raft-never` upgrades after one. |
+| The tests that take a ticket, the pair of shards, and the upgrade tests | As strict |
+| The simulation, the audit and the torture | Stricter, since each has lost an excuse. No simulated schedule has the stored flag for others any more. Only unit tests and the tests that start on 0.3 do. |
+| `TestResumesByNameNeedNoWriteToTheBucket` | **Weaker.** Its child was no longer on another shard, so no link was tentative. That is restored. |
+| `TestAFleetOutlastsAnOutageOfTheBucket`, the promise check's `outage`, and the tests of adds after a failover | They no longer demand new references in an outage, which only the setting promised. The promise check's list says so now. |
+| `TestARestartWaitsForEveryVoterIfCallersWithNoTicketAreAnsweredEarly` | Its rule stays for upgraded shards. `TestARestartBesideADeadNodeWaitsAndSaysWhatToDo` shows the wait, but no test shows any more that the dead node's holds come back with it. |
+
+Two scripts of old bugs needed the setting. `TestAPlainResumeVouchesForNoLostPin` and `TestAWaitingResumeVouchesForNoPinThatIsLostLater` take their steps, with the upgrade at the last crash.
+They also show that the layer goes once an operator has vouched. A third script wanted `AddLayers` after a failover in an outage, and has gone with that promise.
+
+The promise check has lost the rules `pauses_after_crash` and `every_shard_pauses`, which only the setting could reach. `no_needless_pause` now excuses no pause, in an upgrade either, and the operator ends none.

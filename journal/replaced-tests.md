@@ -499,3 +499,13 @@ It still excuses any error that comes after 15 s, so it would miss a capture tha
 
 A model that wrote none of them found the wait for the second capture, its move into `saveBesideAnUpload`, and the split of the test of an unattached reader as strict as before, with planted bugs.
 Two gaps stay. A capture that sleeps for 15 s and then fails passes the test of an upload. No test shows any more that a refused reader can be saved whole afterwards.
+
+## A second reading of the tests of false 404s
+
+Retention now sends a GET first, and a HEAD only after a denial. A model that wrote none of that read the three tests that changed with it. Its verdicts are **model-labelled**.
+
+| Test | Verdict |
+|---|---|
+| The laggard of `test/doubt_test.go` denies GETs too | As strict. A store that denies only HEADs would no longer delay a reading. |
+| `TestOneFalse404FailsNoSquash` | Stricter. It denies up to three requests, and fails unless each was sent. |
+| `TestADenialIsBelievedOnlyOnceItIsConfirmed` | **Weaker** for `Verify` and `ReadTails`, which still begin with a HEAD, and no longer met a store that denies only those. The three old cases are back, with a verdict of their own for `ReadAll`. |

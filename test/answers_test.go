@@ -73,7 +73,8 @@ func TestResumesByNameNeedNoWriteToTheBucket(t *testing.T) {
 	ask(w, bare.GetSnapshot, &api.GetSnapshotRequest{Snapshot: named})
 	hold := w.pin(named)
 	w.pin(family[1].Id) // The deletion that failed has left no trace.
-	draft := w.add(other.Head, randomLayers(1)...)
+	draft, err := w.host.Beside(other.Id).AddLayers(w.ctx, template.Head, randomLayers(1)...) // Its link is tentative.
+	w.check(err)
 	w.check(hold.Release(w.ctx))
 	w.check(draft.Upload(w.ctx))
 	wantOutage(bare.Publish(w.ctx, &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: draft.Layers()[0].Id}))

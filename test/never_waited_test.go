@@ -3,7 +3,9 @@ package test
 import (
 	"bytes"
 	"os"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
@@ -58,4 +60,62 @@ func TestANodeThatNeverWaitsExitsWithTheStepToTake(t *testing.T) {
 	w.restart(node)
 	w.restore(kept)
 	w.waitForStatus(0, "All is well")
+}
+
+// pinAndCrash has the nodes of neverWaiting answer a pin that they cannot ship, and start as today's on disks that lack it.
+func (w *world) pinAndCrash(refusing *atomic.Bool, s saved, meanwhile func()) {
+	w.stopRecords(refusing)
+	w.copyRunningDirs(".old")
+	meanwhile()
+	w.pin(s.Id)
+	w.killAll()
+	w.upgradeAtNextStart()
+	refusing.Store(false)
+	w.rollBack(".old")
+	w.delete(s)
+	w.waitForStatus(1, endsThePause)
+}
+
+// wantKeptUntilVouchedFor also shows that nothing else has kept the layers.
+func (w *world) wantKeptUntilVouchedFor(s saved) {
+	later := w.publish("", 1)
+	w.delete(later)
+	w.waitUntilGone(later.layers...)
+	w.waitForMarks()
+	w.wantStored(s)
+	w.cli(0, "gc", "resume", "--unclean-stop")
+	w.waitUntilGone(s.layers...)
+}
+
+func TestAPlainResumeVouchesForNoLostPin(t *testing.T) {
+	t.Parallel()
+	w, refusing := startRefusingRecords(t, neverWaiting(t, local.Options{Nodes: 3, Shards: 1, Configure: quickPasses}))
+	held := w.publish("", 1)
+	w.pinAndCrash(refusing, held, func() {})
+	output, err := w.command(localtest.Binary(w), "gc", "resume").CombinedOutput()
+	t.Logf("the resume has ended with %v: %s", err, output)
+	w.wantKeptUntilVouchedFor(held)
+}
+
+// The command is meant for a harmless crash. It waits for the bucket, through a second crash and the upgrade.
+func TestAWaitingResumeVouchesForNoPinThatIsLostLater(t *testing.T) {
+	t.Parallel()
+	w, refusing := startRefusingRecords(t, neverWaiting(t, local.Options{Nodes: 3, Shards: 1, Configure: quickPasses}))
+	held := w.publish("", 1)
+	w.killAll()
+	w.startAll()
+	w.waitForStatus(1, endsThePause)
+	w.check(w.pin(held.Id).Release(w.ctx))
+
+	var output bytes.Buffer
+	resume := w.command(localtest.Binary(w), "gc", "resume", "--unclean-stop", "--timeout", timeout.String())
+	resume.Stdout = &output
+	resume.Stderr = &output
+	w.pinAndCrash(refusing, held, func() {
+		w.check(resume.Start())
+		time.Sleep(2 * time.Second) // Nothing shows that it has reached the shard, and it must vouch for nothing either way.
+	})
+	err := resume.Wait()
+	t.Logf("the resume has ended with %v: %s", err, &output)
+	w.wantKeptUntilVouchedFor(held)
 }

@@ -48,18 +48,22 @@ func TestADenialIsBelievedOnlyOnceItIsConfirmed(t *testing.T) {
 	type ask = func(*Layers, context.Context, []schema.Layer) (catalog.Verdicts, error)
 	const always = 1 << 30
 	for name, c := range map[string]struct {
-		bucket           fickle
-		age              time.Duration
-		sealing, reading string
+		bucket                fickle
+		age                   time.Duration
+		sealing, tails, whole string
 	}{
-		"one HEAD, and a stale listing": {fickle{heads: 1, unlisted: true}, 0, "intact", "intact"},
-		"one GET, and a stale listing":  {fickle{gets: 1, unlisted: true}, 0, "intact", "intact"},
-		"many requests":                 {fickle{heads: 30, gets: 30}, time.Hour, "intact", "intact"},
-		"a new object that is listed":   {fickle{heads: always, gets: always}, 0, "unknown", "unknown"},
-		"a new object's bytes":          {fickle{gets: always}, 0, "unknown", "missing"},
-		"an old object that is listed":  {fickle{heads: always, gets: always}, time.Hour, "missing", "missing"},
-		"an old object's bytes":         {fickle{gets: always}, time.Hour, "missing", "missing"},
-		"an object that is not listed":  {fickle{heads: always, gets: always, unlisted: true}, 0, "missing", "missing"},
+		"one HEAD, and a stale listing": {fickle{heads: 1, unlisted: true}, 0, "intact", "intact", "intact"},
+		"one GET, and a stale listing":  {fickle{gets: 1, unlisted: true}, 0, "intact", "intact", "intact"},
+		"many requests":                 {fickle{heads: 30, gets: 30}, time.Hour, "intact", "intact", "intact"},
+		"a new object's HEADs":          {fickle{heads: always}, 0, "unknown", "unknown", "intact"},
+		"an old object's HEADs":         {fickle{heads: always}, time.Hour, "missing", "missing", "intact"},
+		"an unlisted object's HEADs":    {fickle{heads: always, unlisted: true}, 0, "missing", "missing", "intact"},
+		"a GET, a HEAD and a listing":   {fickle{heads: 1, gets: 1, unlisted: true}, 0, "intact", "intact", "intact"},
+		"a new object that is listed":   {fickle{heads: always, gets: always}, 0, "unknown", "unknown", "unknown"},
+		"a new object's bytes":          {fickle{gets: always}, 0, "unknown", "missing", "missing"},
+		"an old object that is listed":  {fickle{heads: always, gets: always}, time.Hour, "missing", "missing", "missing"},
+		"an old object's bytes":         {fickle{gets: always}, time.Hour, "missing", "missing", "missing"},
+		"an object that is not listed":  {fickle{heads: always, gets: always, unlisted: true}, 0, "missing", "missing", "missing"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			check := func(how string, ask ask, want string) {
@@ -81,8 +85,8 @@ func TestADenialIsBelievedOnlyOnceItIsConfirmed(t *testing.T) {
 				}
 			}
 			check("Verify", (*Layers).Verify, c.sealing)
-			check("ReadTails", (*Layers).ReadTails, c.reading)
-			check("ReadAll", (*Layers).ReadAll, c.reading)
+			check("ReadTails", (*Layers).ReadTails, c.tails)
+			check("ReadAll", (*Layers).ReadAll, c.whole)
 		})
 	}
 }

@@ -62,6 +62,7 @@ CONFIGURATIONS: list[Configuration] = [
     Check("buckets", "--extension buckets"),
     Check("copies", "--extension copies"),
     Check("salvages", "--extension salvages --loads api,agent,trash"),
+    Check("boxupgrade", "--secure --extension upgrade --loads api,agent,trash,sandboxes", cores=1.5),
     Torture("torture-1", ""),
     Torture("torture-2", "--spares 2 --system-clock"),
     Torture("torture-3", "--nodes 5 --replicas 5"),

@@ -60,45 +60,41 @@ class Disasters(Faults):
     def no_disks(self):
         if not self.begin():
             return
-        with self.w.operator.busy:
-            self.lose_early_answers(self.kill_nodes)
-            self.w.start_without_disks(self.w.nodes)
-            self.follow_runbook()
+        self.lose_early_answers(self.kill_nodes)
+        self.w.start_without_disks(self.w.nodes)
+        self.follow_runbook()
 
     def rolled_back_disks(self):
         """The disks lack some seconds of acknowledged decisions."""
         if not self.begin():
             return
-        with self.w.operator.busy:
-            for node in self.w.nodes:
-                self.copy_disk(node)
-            time.sleep(self.time + 3)
-            self.lose_early_answers(self.kill_nodes)
-            self.start_on_old_disks()
-            self.follow_runbook()
+        for node in self.w.nodes:
+            self.copy_disk(node)
+        time.sleep(self.time + 3)
+        self.lose_early_answers(self.kill_nodes)
+        self.start_on_old_disks()
+        self.follow_runbook()
 
     def lagging_survivor(self):
         """One node falls behind, and the disks of the other two are lost."""
         if not self.begin():
             return
         lost = [self.other, *self.rest]
-        with self.w.operator.busy:
-            self.w.cut(self.around(self.node))
-            time.sleep(self.time + 2)
-            self.lose_early_answers(lambda: [self.w.kill(node) for node in lost])
-            self.w.cut(self.around(self.node), on=False)
-            self.w.start_without_disks(lost)
-            self.follow_runbook()
+        self.w.cut(self.around(self.node))
+        time.sleep(self.time + 2)
+        self.lose_early_answers(lambda: [self.w.kill(node) for node in lost])
+        self.w.cut(self.around(self.node), on=False)
+        self.w.start_without_disks(lost)
+        self.follow_runbook()
 
     def old_disks(self):
         """All disks lack only early answers, so no node can tell this from a power cut."""
         if not self.begin():
             return
-        with self.w.operator.busy:
-            self.lose_early_answers(self.kill_nodes, first=self.copy_all_disks)
-            self.start_on_old_disks()
-            time.sleep(45)  # a shard that has noticed nothing would delete meanwhile
-            self.follow_runbook()
+        self.lose_early_answers(self.kill_nodes, first=self.copy_all_disks)
+        self.start_on_old_disks()
+        time.sleep(45)  # a shard that has noticed nothing would delete meanwhile
+        self.follow_runbook()
 
     def copy_all_disks(self):
         self.signal_nodes(signal.SIGSTOP)

@@ -82,14 +82,12 @@ class DiskFaults(Faults):
         """The processes run on, and get EIO, until their machines are rebooted. They may exit meanwhile."""
         for name in names:
             self.w.disks[name].fail()
-            self.run.note("Impaired", name=name)
         time.sleep(self.time + 1)
         self.down(names, meanwhile=self.reboot_from_disk)
 
     @contextlib.contextmanager
     def filled(self, names):
         for name in names:
-            self.run.note("Impaired", name=name)
             self.w.disks[name].fill()
         yield
         for name in names:
@@ -122,7 +120,6 @@ class DiskFaults(Faults):
         time.sleep(2)
         for name in [self.other, *self.rest]:
             self.w.disks[name].fail()
-            self.run.note("Impaired", name=name)
         self.w.start(self.node)
         time.sleep(self.time + 3)
         self.down([self.other, *self.rest], meanwhile=self.reboot_from_disk)
@@ -166,8 +163,6 @@ class SyncFaults(PatientFaults, DiskFaults):
         set_failing_syncs(world.run, ["store", *world.nodes], 0)
 
     def fail_syncs(self, names):
-        for name in names:
-            self.run.note("Impaired", name=name)
         set_failing_syncs(self.run, names, self.random.choice([0.005, 0.05, 0.5, 1]))
         time.sleep(self.time + 1)
         set_failing_syncs(self.run, names, 0)

@@ -73,7 +73,7 @@ class Line:
         seq = self.versions.pop(0)
         run.note("Dropping", line=self.line, seq=seq)
         for snapshot in self.snapshots_of(seq):
-            cli.do("rm", *cli.at_once(), "--named", "--yes", snapshot["id"])
+            cli.do("rm", "--now", "--named", "--yes", snapshot["id"])
 
     def follow(self, tag):
         """Restores a name. Only exit code 3 says that it is gone, and `only_time` judges any other."""

@@ -14,14 +14,13 @@ class LossFaults(Faults):
         """The third disk has every commit, but no node can know that. So nothing may be answered until the recovery."""
         if not self.w.wait_until_well():
             return
-        with self.w.operator.busy:
-            self.w.kill(self.node)
-            for shard in range(self.run.shards):
-                self.w.admin.call("GetCollector", {"shard": shard})  # a commit without the first node, so the third has all before it
-            self.w.kill(self.other)
-            self.w.start_without_disks([self.node, self.other])
-            self.w.operator.recover()
-            self.w.operator.insist("fsck", "--timeout", "3m")
+        self.w.kill(self.node)
+        for shard in range(self.run.shards):
+            self.w.admin.call("GetCollector", {"shard": shard})  # a commit without the first node, so the third has all before it
+        self.w.kill(self.other)
+        self.w.start_without_disks([self.node, self.other])
+        self.w.operator.recover()
+        self.w.operator.insist("fsck", "--timeout", "3m")
         self.w.wait_until_well()
 
     def lost_under_rule(self):

@@ -44,19 +44,18 @@ class MoveFaults(Faults):
         time.sleep(self.time)
         self.run.note("Moved", shard=shard, former=former, drained=former[:leaving])
         apart = [pair for a in former for b in self.w.nodes if b not in former for pair in ((a, b), (b, a))]
-        with self.w.operator.busy:
-            for node in former[:-1]:
-                self.w.kill(node)
-            for number in range(self.run.shards):
-                self.w.admin.call("GetCollector", {"shard": number})  # a commit without those, so a node that stays has all before it
-            self.w.kill(former[-1])
-            self.w.cut(apart)
-            for node in former:
-                self.swap_disk(node, old=True)
-                self.w.start(node)
-            time.sleep(15)
-            self.w.cut(apart, on=False)
-            time.sleep(10)
+        for node in former[:-1]:
+            self.w.kill(node)
+        for number in range(self.run.shards):
+            self.w.admin.call("GetCollector", {"shard": number})  # a commit without those, so a node that stays has all before it
+        self.w.kill(former[-1])
+        self.w.cut(apart)
+        for node in former:
+            self.swap_disk(node, old=True)
+            self.w.start(node)
+        time.sleep(15)
+        self.w.cut(apart, on=False)
+        time.sleep(10)
         if self.w.wait_until_well():
             self.set_duty(former[:leaving], "DUTY_IN_SERVICE")
 

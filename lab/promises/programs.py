@@ -21,8 +21,8 @@ def go(*args: str, cwd: str = ".") -> None:
 
 
 def build_previous(program: Path) -> None:
-    """Builds the first release, from which TestUpgrade upgrades too."""
-    commit = Path("internal/local/localtest/first-release").read_text().strip()
+    """Builds the last release, from which TestUpgrade upgrades too."""
+    commit = Path("internal/local/localtest/last-release").read_text().strip()
     archive = subprocess.run(["git", "archive", commit], capture_output=True)
     if archive.returncode:
         raise ValueError(f"git does not find commit {commit} here; use a clone with the whole history")

@@ -1,20 +1,13 @@
 """The operator, who does what docs/how-to/operations.md and `tidemark status` say, and nothing else."""
 import subprocess
-import threading
 import time
 from client import now
-
-
-def owns_the_bucket(shard):
-    """Reports whether a shard's wait after a cold start is over, so that it may delete unless it is paused."""
-    return shard.get("collector", {}).get("ownership", {}).get("state") == "OWNERSHIP_STATE_OWNER"
 
 
 class Operator:
     def __init__(self, world):
         self.world = world
         self.run = world.run
-        self.busy = threading.Lock()  # held during a runbook, which has its own step for ending the doubts
 
     def command(self, *args, remote=True, interruption=(None, None)):
         """Runs a command as an admin, and returns it with its errors among its output. An interruption is a delay and a signal."""
@@ -45,29 +38,11 @@ class Operator:
         return done
 
     def watch(self):
-        """Notes which replicas are ready, and at once ends each doubt that waits for an operator, so that deletion still meets faults.
-
-        After an outage it first looks at every shard, because the command would hide that one of them had no doubt."""
-        looked = {}  # when each shard was last seen to be paused, or free to delete
+        """Notes which shards wait for an operator after a crash. None should."""
         while True:
             t0, status = now(), self.world.status() or {}
-            ready = {}
-            for node in status.get("nodes", []):
-                for replica in node.get("replicas", []):
-                    if replica.get("ready"):
-                        ready.setdefault(replica.get("shard", 0), []).append(self.world.node_at(node["url"]))
-            empty = [self.world.node_at(n["url"]) for n in status.get("nodes", []) if not n.get("error") and not n.get("replicas")]
-            self.run.note("Ready", t0, shards=list(ready.items()), empty=empty)
             paused = [i for i, shard in enumerate(status.get("shards", [])) if shard.get("collector", {}).get("uncleanStop")]
-            judged = [i for i, shard in enumerate(status.get("shards", [])) if i in paused or owns_the_bucket(shard)]
-            self.run.note("Judged", t0, shards=judged, paused=paused)
-            looked.update(dict.fromkeys(judged, t0))
-            if paused and all(t > self.world.outage_ended for t in looked.values()) and self.busy.acquire(blocking=False):
-                self.run.note("ColdPause", t0, shards=paused)
-                self.world.note_alarms(t0, status)  # before the command, which must not be what ends them
-                if not self.run.tickets:
-                    self.command("gc", "resume", "--unclean-stop", "--timeout", "5s")
-                self.busy.release()
+            self.run.note("Judged", t0, paused=paused)
             time.sleep(0.5)
 
     def is_told_to_recover(self):

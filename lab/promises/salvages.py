@@ -14,7 +14,7 @@ class Salvage(Faults):
         operator, settings = self.w.operator, Path(self.run.path("salvage.toml"))
         settings.write_text(Path(self.run.path("node1.toml")).read_text() + f'[testing]\nrequest_life = "{REQUEST_LIFE}s"\n')
         salvage = "salvage", "--config", str(settings), "--yes"
-        with operator.busy, self.w.alarms_expected():
+        with self.w.alarms_expected():
             for node in self.w.nodes:
                 self.w.kill(node)
                 shutil.rmtree(self.run.path(node))

@@ -189,7 +189,7 @@ class Sandbox:
                 self.accepts_loss = False
             except Refused as e:
                 self.refusal = e.reason
-                if (self.run.previous or self.run.no_resend) and "--accept-loss" in str(e):  # `only_time` judges the refusal
+                if self.run.no_resend and "--accept-loss" in str(e):  # `only_time` judges the refusal
                     self.accepts_loss = True
 
         remember()

@@ -1,4 +1,6 @@
-"""An upgrade under load, in the order of docs/how-to/operations.md. Nodes fail between its steps, and get back disks from before it."""
+"""An upgrade under load, in the changelog's order: all nodes at once, then each agent, then the command line.
+
+Nodes fail between its steps, and get back disks from before it."""
 import os
 import signal
 import time
@@ -21,7 +23,7 @@ class Upgrade(RoughDisasters):
     @staticmethod
     def prepare(world):
         os.mkdir(world.run.path("programs"))
-        for name in ["store", "cli", *world.nodes, *world.run.hosts]:
+        for name in ["cli", *world.nodes, *world.run.hosts]:
             install(world.run, name, world.run.previous)
 
     def storm(self, kinds):
@@ -37,21 +39,25 @@ class Upgrade(RoughDisasters):
             time.sleep(20)
             for node in self.w.nodes:
                 self.copy_disk(node)
-            for name in [*self.random.sample(self.w.nodes, len(self.w.nodes)), "store"]:
-                self.inflict("upgrade_server", name)
-                for kind in self.random.sample(["kill", "freeze", "isolate", "restart"], 2):
-                    self.w.wait_until_well()
-                    self.inflict(kind)
+            self.hurt_a_node()
+            self.inflict("upgrade_nodes")
             for host in self.run.hosts:
+                self.hurt_a_node()
                 self.inflict("upgrade_host", host)
             install(self.run, "cli", self.run.binary)
         finally:
             open(self.run.path("upgraded"), "w").close()
 
-    def upgrade_server(self, name):
+    def hurt_a_node(self):
+        for kind in self.random.sample(["kill", "freeze", "isolate", "restart"], 2):
+            self.w.wait_until_well()
+            self.inflict(kind)
+
+    def upgrade_nodes(self):
+        """The operator stops the nodes, or they have crashed."""
         if self.w.wait_until_well():
-            install(self.run, name, self.run.binary)
-            self.down([name], signal.SIGTERM)
+            how = self.random.choice([signal.SIGTERM, signal.SIGKILL])
+            self.down(self.w.nodes, how, meanwhile=lambda node: install(self.run, node, self.run.binary))
 
     def upgrade_host(self, host):
         self.host = host
