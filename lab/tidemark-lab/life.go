@@ -8,7 +8,6 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -71,8 +70,7 @@ func caseCommand(c life.Case) *cobra.Command {
 	flags.BoolVar(&f.Zones, "zones", f.Zones, "put the nodes in three zones")
 	flags.StringVar(&f.NodeCores, "node-cores", "", "confine the nodes to these cores, such as 0-3, or 0/1/2/3 for one each")
 	flags.StringVar(&f.NodeBinary, "node-binary", "", "the `path` of the program that runs the nodes, such as an earlier version's (default this one)")
-	flags.DurationVar(&f.Store.Delay, "store-delay", 20*time.Millisecond, "how long the store delays each request")
-	flags.BoolVar(&f.CountsStore, "count-store", f.CountsStore, "count the store's requests, with a proxy that takes CPU from the load")
+	flags.StringVar((*string)(&f.Store), "store-like", string(f.Store), "imitate s3 or s3-unsplit, in place of a store that takes 20 ms for everything")
 	flags.StringVar(&f.Profiles, "profiles", "", "save the nodes' logs, and their CPU profiles of each step, to this `directory`")
 	flags.BoolVar(&f.json, "json", false, "end with one line of JSON")
 

@@ -11,6 +11,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tidemark/tidemark/lab/bench/memstore"
 )
 
 // A Case is a cluster, its loads, and the events that befall it. A number that is left at 0 has its default.
@@ -20,8 +22,8 @@ type Case struct {
 	Nodes, Shards int
 	// Zones puts the nodes in three zones, in turn.
 	Zones bool
-	// CountsStore puts a proxy before the store, which counts its requests. The proxy takes CPU from the load.
-	CountsStore bool
+	// Store, if set, is the cloud's store to imitate. Otherwise each request takes 20 ms.
+	Store memstore.Model
 
 	// Each host and each scheduler has its own credential and its own connections.
 	Hosts, Schedulers int
@@ -57,6 +59,10 @@ var Cases = []Case{
 	{
 		Name: "retention", About: "Checkpoint forks of templates under a rule that keeps the last three",
 		Open: 10_000, Step: 10 * time.Second, Steps: 15, Loads: rates{"checkpoint": {1500}, "pin": {200}},
+	},
+	{
+		Name: "retention-throttled", About: "Checkpoint forks under that rule, in a bucket that S3 has not split yet",
+		Store: memstore.UnsplitS3, Open: 3000, Step: 20 * time.Second, Steps: 13, Loads: rates{"checkpoint": {200}, "pin": {200}},
 	},
 	{
 		Name: "overload", About: "Offer twice the capacity in lives, and then less than it",
@@ -111,8 +117,13 @@ var Cases = []Case{
 		Doomed: 20_000, Step: 3 * time.Second, Steps: 9, Loads: rates{"life": {200}, "pin": {1000}}, Events: []Event{{6 * time.Second, "purge", 512}},
 	},
 	{
+		Name: "purge-throttled", About: "Delete 20,000 sandboxes at once, in a bucket that S3 has not split yet",
+		Store: memstore.UnsplitS3, Doomed: 20_000, Step: 3 * time.Second, Steps: 12, Loads: rates{"life": {200}, "pin": {1000}},
+		Events: []Event{{6 * time.Second, "purge", 128}},
+	},
+	{
 		Name: "idle", About: "Measure the cores and the store's bill of 48 nodes that nobody calls",
-		Nodes: 48, Shards: 256, CountsStore: true, Rest: time.Minute, Step: 30 * time.Second,
+		Nodes: 48, Shards: 256, Rest: time.Minute, Step: 30 * time.Second,
 	},
 }
 
@@ -176,7 +187,14 @@ func (c Case) Validate() error {
 			return err
 		}
 	}
-	return nil
+	return c.storeSettings().Validate()
+}
+
+func (c Case) storeSettings() memstore.Settings {
+	if c.Store != "" {
+		return memstore.Settings{Like: c.Store}
+	}
+	return memstore.Settings{Delay: 20 * time.Millisecond}
 }
 
 const mostArrivals = 1_000_000

@@ -2,11 +2,12 @@ package life
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -14,21 +15,48 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/lab/bench/memstore"
 )
 
 // These are S3's prices in dollars. A listing costs as much as a write.
 const writePrice, readPrice = 0.005 / 1000, 0.0004 / 1000
 
-// storeCounts has the requests that the store was sent.
-type storeCounts struct{ writes, reads atomic.Int64 }
-
-func (c *storeCounts) count(w http.ResponseWriter, r *http.Request, store http.Handler) {
-	if r.Method == http.MethodPut || r.URL.Query().Has("list-type") {
-		c.writes.Add(1)
-	} else {
-		c.reads.Add(1)
+// storeRequests returns the store's counts by their kinds, or nil while it is frozen.
+func (r *run) storeRequests(ctx context.Context) (counts map[string]int64) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, r.cluster.Stores()[0].URL+memstore.CountsPath, nil)
+	if err != nil {
+		return nil
 	}
-	store.ServeHTTP(w, r)
+	reply, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return nil
+	}
+	defer reply.Body.Close()
+	if json.NewDecoder(reply.Body).Decode(&counts) != nil {
+		return nil
+	}
+	return counts
+}
+
+func describeStore(before, after map[string]int64, seconds float64) *StoreLoad {
+	if before == nil || after == nil {
+		return nil
+	}
+	const month = 30 * 24 * 3600
+	load := &StoreLoad{PerSecond: map[string]float64{}}
+	for kind, count := range after {
+		perSecond := float64(count-before[kind]) / seconds
+		if perSecond > 0 {
+			load.PerSecond[kind] = perSecond
+		}
+		switch method, _, _ := strings.Cut(kind, " "); {
+		case method == http.MethodPut, kind == "GET bucket":
+			load.Dollars += month * perSecond * writePrice
+		case method == http.MethodGet, method == http.MethodHead:
+			load.Dollars += month * perSecond * readPrice
+		}
+	}
+	return load
 }
 
 // A reading has totals since the cluster started.
@@ -36,7 +64,7 @@ type reading struct {
 	at            time.Time
 	load, store   time.Duration   // of CPU
 	nodes         []time.Duration // likewise
-	writes, reads int64
+	requests      map[string]int64
 	stolen, all   float64  // the machine's seconds of CPU
 	commits, term []uint64 // of each shard; 0 if no node has said
 }
@@ -57,7 +85,6 @@ func cpuTime(pid int) (sum time.Duration) {
 func (r *run) read(ctx context.Context) reading {
 	now := reading{
 		at: time.Now(), load: cpuTime(os.Getpid()), store: cpuTime(r.cluster.Stores()[0].PID()),
-		writes: r.requests.writes.Load(), reads: r.requests.reads.Load(),
 		commits: make([]uint64, r.Shards), term: make([]uint64, r.Shards),
 	}
 	if machine, err := procfs.NewDefaultFS(); err == nil {
@@ -72,6 +99,7 @@ func (r *run) read(ctx context.Context) reading {
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
+	asking.Go(func() { now.requests = r.storeRequests(ctx) })
 	for _, node := range r.cluster.Nodes() {
 		asking.Go(func() {
 			status, _ := raft.StatusOf(ctx, r.asNode, node.URL) // A silent node adds nothing.
@@ -116,11 +144,7 @@ func (r *run) describe(ctx context.Context, step int, before, after reading) Ste
 	for i, node := range r.cluster.Nodes() {
 		s.Nodes = append(s.Nodes, describeNode(node, cores(before.nodes[i], after.nodes[i])))
 	}
-	if r.CountsStore {
-		const month = 30 * 24 * 3600
-		writes, reads := float64(after.writes-before.writes)/seconds, float64(after.reads-before.reads)/seconds
-		s.Store = &StoreLoad{Writes: writes, Reads: reads, Dollars: month * (writes*writePrice + reads*readPrice)}
-	}
+	s.Store = describeStore(before.requests, after.requests, seconds)
 	if !r.isIdle() {
 		r.askCatalog(ctx, &s)
 	}

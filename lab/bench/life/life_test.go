@@ -52,8 +52,8 @@ func TestARunDoesEveryLoadAndEvent(t *testing.T) {
 }
 
 func TestAnIdleClusterIsMeasured(t *testing.T) {
-	step := mustRun(t, Case{Nodes: 1, Shards: 1, CountsStore: true, Step: 4 * time.Second}).Steps[0]
-	if node := step.Nodes[0]; node.Cores == 0 || node.MiB == 0 || step.Store.Reads == 0 {
+	step := mustRun(t, Case{Nodes: 1, Shards: 1, Step: 4 * time.Second}).Steps[0]
+	if node := step.Nodes[0]; node.Cores == 0 || node.MiB == 0 || step.Store != nil && step.Store.Dollars == 0 {
 		t.Errorf("the node is %+v, and the store %+v", node, step.Store)
 	}
 }

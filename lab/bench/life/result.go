@@ -62,9 +62,8 @@ type NodeLoad struct {
 
 // StoreLoad is the store's requests, and what S3 would charge for them.
 type StoreLoad struct {
-	Writes  float64 `json:"writes_and_listings_per_s"`
-	Reads   float64 `json:"reads_per_s"`
-	Dollars float64 `json:"dollars_a_month"`
+	PerSecond map[string]float64 `json:"per_s"` // by kinds like "HEAD layer"
+	Dollars   float64            `json:"dollars_a_month"`
 }
 
 func (s Step) print(w io.Writer) {
@@ -91,7 +90,11 @@ func (s Step) print(w io.Writer) {
 	}
 	fmt.Fprintln(w)
 	if s.Store != nil {
-		fmt.Fprintf(w, "  store: %.1f writes and listings/s, %.1f reads/s, $%.0f a month\n", s.Store.Writes, s.Store.Reads, s.Store.Dollars)
+		fmt.Fprint(w, "  store/s:")
+		for _, kind := range slices.Sorted(maps.Keys(s.Store.PerSecond)) {
+			fmt.Fprintf(w, " %s %.1f;", kind, s.Store.PerSecond[kind])
+		}
+		fmt.Fprintf(w, " $%.0f a month\n", s.Store.Dollars)
 	}
 	printCalls(w, s.Calls)
 }

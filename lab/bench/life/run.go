@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +21,6 @@ import (
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/lab/bench/memstore"
 	"github.com/tidemark/tidemark/lab/bench/worker"
-	"github.com/tidemark/tidemark/lab/storetap"
 	"github.com/tidemark/tidemark/lab/testbed"
 )
 
@@ -34,7 +32,6 @@ type Options struct {
 	// NodeBinary, if set, runs the nodes in its place.
 	NodeBinary string
 	NodeCores  string
-	Store      memstore.Settings
 	// Profiles, if set, is a directory for the nodes' logs, and for a profile of each node in each step.
 	Profiles string
 	// Progress is told of each step as it ends.
@@ -50,8 +47,7 @@ type run struct {
 	// lasting ends with the run, and is for work that outlasts a call.
 	lasting context.Context
 
-	record   record
-	requests storeCounts
+	record record
 
 	forks         atomic.Int64
 	idleBoxes     chan *box // the open ones that no checkpoint is using
@@ -76,9 +72,7 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	}
 	defer os.RemoveAll(dir)
 	r := &run{Options: o, record: record{step: o.Step}}
-	tap := &storetap.Tap{Request: r.requests.count}
-	defer tap.Close()
-	if err := r.startCluster(ctx, dir, tap); err != nil {
+	if err := r.startCluster(ctx, dir); err != nil {
 		return nil, err
 	}
 	result, err := r.perform(ctx)
@@ -89,22 +83,14 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	return result, err
 }
 
-func (r *run) startCluster(ctx context.Context, dir string, tap *storetap.Tap) (err error) {
-	if err := memstore.Choose(dir, r.Store); err != nil {
+func (r *run) startCluster(ctx context.Context, dir string) (err error) {
+	if err := memstore.Choose(dir, r.storeSettings()); err != nil {
 		return err
 	}
 	o := local.Options{Binary: r.Binary, Dir: dir, Nodes: r.Nodes, Shards: r.Shards, Secure: true, NodeCores: r.NodeCores}
 	o.Configure = func(i int, c *config.Node) {
 		if r.Zones {
 			c.Zone = fmt.Sprint("zone", i%3)
-		}
-	}
-	if r.CountsStore {
-		o.Front = func(name, listen string) (string, error) {
-			if strings.HasPrefix(name, "node") {
-				return "https://" + listen, nil
-			}
-			return tap.Front(name, listen)
 		}
 	}
 	if r.NodeBinary != "" {
