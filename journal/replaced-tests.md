@@ -509,3 +509,18 @@ Retention now sends a GET first, and a HEAD only after a denial. A model that wr
 | The laggard of `test/doubt_test.go` denies GETs too | As strict. A store that denies only HEADs would no longer delay a reading. |
 | `TestOneFalse404FailsNoSquash` | Stricter. It denies up to three requests, and fails unless each was sent. |
 | `TestADenialIsBelievedOnlyOnceItIsConfirmed` | **Weaker** for `Verify` and `ReadTails`, which still begin with a HEAD, and no longer met a store that denies only those. The three old cases are back, with a verdict of their own for `ReadAll`. |
+
+## A second reading of the tests of late requests
+
+A model that wrote none of [that change](late-requests.md) read its tests against their originals. Its verdicts are **model-labelled**.
+
+| Tests | Verdict |
+|---|---|
+| `internal/hosts/alive_test.go`, `test/late_fence_test.go` | Stricter. They go through the shard, with a token and without, and a late try must be refused where it only had to wait. |
+| `test/late_rm_test.go`, `test/undeleted_namespace_test.go`, `after_undeletion_test.go` | Stricter. The sleeps that excused a brief delay are gone, and four known bugs are plain failures. The tests of ages went with the ages. |
+| `TestANameThatCameBackCanBeSwappedAtOnce`, `TestTheLastReleaseIsServed` | **They demand less, on purpose.** A bare swap just after an undeletion is now refused, and so is 0.3's deletion of a sandbox with an undeleted checkpoint. Both refusals are asserted, and the changelog has the step. |
+
+## A second reading of the tests of forwarded opens
+
+A fork's open now holds the link on its own shard. The tests in `expired_open_test.go`, and `TestARepeatedOpenThatIsRefusedItsBaseFreesNoPlaceInUse`, write the record that 0.3 left, and are otherwise unchanged.
+A model that wrote none of that found them as strict, which is **model-labelled**. The samples of format 12 have such a record from the real release.

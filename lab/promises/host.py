@@ -36,7 +36,8 @@ class Host:
         self.run.rest(delay)
         return self.c.call("Pin", request)
 
-    def add(self, parent="", count=1, cite=None, namespace=NS, upload=True):
+    def add(self, parent="", count=1, cite=None, namespace=NS, upload=True, anywhere=False):
+        """With `anywhere`, which needs a sealed parent or none, the token may name a shard."""
         encrypted = parent in keys or (not parent and random.random() < 0.5)
         key = os.urandom(32)
         kind = "disk;key=" + b64(hashlib.sha256(b"tidemark key check" + key).digest()[:9]) if encrypted else "disk"
@@ -58,7 +59,9 @@ class Host:
                 parts = [os.urandom(random.randint(100, 4000))]
                 specs.append({"kind": kind, "size": len(parts[0]), "sha256": sha(parts[0])})
             blobs.append(parts)
-        request = self.request(cite, parent=parent, layers=specs, presign=True, namespace=namespace)
+        is_named = anywhere and self.run.upgraded() and random.random() < 0.4
+        made = token(shard=random.randrange(self.run.shards) if is_named else None)
+        request = self.request(cite, token=made, parent=parent, layers=specs, presign=True, namespace=namespace)
         if encrypted:
             request["encryptionKey"] = base64.b64encode(key).decode()
         added = self.c.call("AddLayers", request)

@@ -6,7 +6,7 @@ import threading
 import time
 from typing import Any
 
-from client import Client, Run, now, token
+from client import Client, Refused, Run, now, token
 from host import Host
 from load_files import Commands
 
@@ -60,7 +60,14 @@ class Rack:
 
         living.c.call("Heartbeat", {"holder": living.id})
         run.spawn(beat)
-        admin.attempt("FenceHosts", self.request, again=False)
+        request = {**self.request, **random.choice([{}, {"token": token()}])}
+        try:
+            admin.call("FenceHosts", request, again=False)
+        except Refused as refusal:
+            is_over.set()
+            if refusal.reason == "holder_alive":
+                run.rest(8)  # By then the host counts as silent.
+                admin.attempt("FenceHosts", request, again=False, must_fail="an earlier try of this fence was refused")
         is_over.set()
 
     def fence(self) -> None:

@@ -38,10 +38,10 @@ class Machine:
         parents = random.choice([[], self.kept, self.kept[:3]])
         parent, host = random.choice(parents) if parents else {}, self.host
         if not parent or host.role == "admin":
-            return host.publish(host.add(parent.get("head", ""), random.choice([1, 2])))
+            return host.publish(host.add(parent.get("head", ""), random.choice([1, 2]), anywhere=True))
         pinned = host.pin(parent["id"])
         try:
-            return host.publish(host.add(parent["head"], random.choice([1, 2]), pinned["hold"]["id"]))
+            return host.publish(host.add(parent["head"], random.choice([1, 2]), pinned["hold"]["id"], anywhere=True))
         finally:
             host.release(pinned)
 

@@ -8,24 +8,12 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from client import Agent, Client, Refused, Run, in_an_hour, now, sha, sign, token, transfer
+from client import Agent, Client, PrefixedRun, Refused, in_an_hour, now, sha, sign, token, transfer
 
 Json = dict[str, Any]
 NAMESPACE = "boxes"
 
-
-class SandboxRun(Run):
-    """Gives each event a prefix, because the other rules know nothing of what keeps and deletes a checkpoint."""
-
-    scheduler: str
-    hosts: list[str]
-
-    def note(self, op: str, t0: float | None = None, **fields: Any) -> None:
-        fields.pop("who", None)
-        super().note(op if op == "ToolError" else "Sandbox." + op, t0, **fields)
-
-
-run = SandboxRun(sys.argv[1], "sandboxes")
+run = PrefixedRun(sys.argv[1], "sandboxes", "Sandbox.")
 user = Client(run, "user", key=run.scheduler, mischief=True)
 agents = [Agent(run, host) for host in run.hosts]
 API_NAMES, AGENT_NAMES = ([f"{NAMESPACE}/{kind}{i}" for i in range(4)] for kind in ("api", "agent"))
@@ -49,7 +37,7 @@ def may_end(box: Json, generation: int | str) -> None:
 
 def note_open(t0: float, opened: Json, host: str | None = None) -> Json:
     place = {"box": opened["id"], "generation": int(opened["generation"])}
-    run.note("Opened", t0, sequence=sequence_of(opened), head=opened["head"], host=host, provisional=opened.get("provisional"), **place)
+    run.note("Opened", t0, sequence=sequence_of(opened), head=opened["head"], host=host, **place)
     return place
 
 

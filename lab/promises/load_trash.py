@@ -5,7 +5,7 @@ import sys
 import time
 from typing import Any
 
-from client import Client, Refused, Run, now, token
+from client import Client, PrefixedRun, Refused, Run, now, token
 from host import Host
 from load_files import Commands
 
@@ -13,17 +13,8 @@ NAMESPACE = "trash"
 GUARDED = "guarded"  # a namespace with a least time in the trash
 NOT_FOUND, NO_ANSWER = 3, 7  # exit codes
 
-
-class TrashRecord(Run):
-    """Records calls under other names, because the checker's other rules take a deletion for final."""
-
-    def note(self, op: str, t0: float | None = None, **fields: Any) -> None:
-        fields.pop("who", None)
-        super().note("Trash" + op, t0, **fields)
-
-
 run = Run(sys.argv[1], "trash")
-admin = Client(TrashRecord(sys.argv[1], "trash-calls"))
+admin = Client(PrefixedRun(sys.argv[1], "trash-calls", "Trash"))
 host = Host(run, "trash")
 
 

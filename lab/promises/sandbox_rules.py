@@ -80,3 +80,23 @@ def violations(of: Mapping[str, list[Event]]) -> Iterator[str]:
     for e in of.get("Sandbox.StillTaken", []):
         if e["boxes"]:
             yield f"[a place was never freed] every writer has closed, but {e['boxes']} are still taken"
+
+
+def outcome(e: Event) -> tuple[str, ...]:
+    """Returns the IDs in an answer, or the reason of a refusal."""
+    if "ok" not in e:
+        return (e["err"],)
+    return tuple(e["ok"][field]["id"] for field in ("hold", "snapshot", "sandbox") if field in e["ok"])
+
+
+def wrong_answers(of: Mapping[str, list[Event]]) -> Iterator[str]:
+    for e in of.get("Sandbox.Expected", []):
+        if e["found"] != e["expected"]:
+            yield f"[{e['what']}] {e['of']}: expected {e['expected']}, and found {e['found']}"
+    answers: dict[str, Event] = {}
+    for method in ("Pin", "AddLayers", "Publish", "CreateSandbox"):
+        for e in of.get("Sandbox." + method, []):
+            if e.get("err") not in ("unavailable", "no_reason", "token_expired"):
+                first = answers.setdefault(e["req"]["token"], e)
+                if outcome(first) != outcome(e):
+                    yield f"[a token of {method} has two answers] {e['req']['token']} got {outcome(first)}, and {outcome(e)}: {e}"

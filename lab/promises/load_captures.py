@@ -1,0 +1,132 @@
+"""Rollouts on the hosts' agents. Each generation is forked and opened in one call, and captures its steps while it goes on writing.
+
+Every capture is then restored, and must have the files as they were. sandbox_rules.py judges what this notes."""
+
+import contextlib
+import os
+import random
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from boxes import Json, delete, expect
+from client import Agent, Client, PrefixedRun, Refused, Run, digest, token
+from load_files import Commands
+from sandbox import SIZES, Lost, Sandbox, life
+
+NAMESPACE = "steps"
+Files = dict[str, bytes]
+
+run = Run(sys.argv[1], "captures")
+calls = PrefixedRun(sys.argv[1], "captures-calls", "Sandbox.")
+user, cli = Client(calls, "user", key=run.scheduler), Commands(calls)
+agents = [Agent(calls, host) for host in run.hosts]
+
+
+class Generation(Sandbox):
+    """A sandbox's volume. The usual rules judge its reads."""
+
+    def __init__(self) -> None:
+        super().__init__(Client(run, "user", key=run.scheduler), "agent, captures", NAMESPACE)
+        self.name = f"{NAMESPACE}/{token()}"
+
+    def fork(self, source: str, files: Files) -> None:
+        self.agent = random.choice(agents)
+        self.life = life(self.agent)
+        if self.life % 2:
+            raise Lost("lost")
+        request = {"name": "v" + token(), "token": token(), "sandbox": self.name, "source": source}
+        self.volume = self.agent.call("OpenVolume", {**request, **self.grant(self.agent, new_sandbox=self.name, source=source)})["volume"]
+        calls.note("ForkedAndOpened")
+        self.files = {name: bytearray(data) for name, data in files.items()}
+        self.memory = files["memory"]
+        self.compare()
+
+    def step(self) -> tuple[Json, Files]:
+        """Returns the request of a capture, and the files that it must have."""
+        for _ in range(random.randint(1, 4)):
+            self.write()
+        request = {"checkpoint": {"name": self.volume["name"], "id": self.volume["id"], "token": token(), "asIs": True}}
+        self.agent.call("CaptureVolume", request)
+        return request, {name: bytes(data) for name, data in self.files.items()}
+
+    def await_durable(self, request: Json) -> Json:
+        asked = {field: request["checkpoint"][field] for field in ("name", "id", "token")}
+        snapshot: Json = self.agent.call("AwaitCapture", asked)["snapshot"]
+        return snapshot
+
+    def work(self) -> Files:
+        """Returns the files of the last capture."""
+        steps = [self.step() for _ in range(random.choice([1, 3, 8]))]
+        self.write()
+        self.agent.call("CaptureVolume", random.choice(steps)[0])  # A repeat captures nothing more.
+        self.compare()
+        if random.random() < 0.3:  # What is still on its way must then be saved with no volume left to ask.
+            steps.append(self.step())
+            self.agent.call("CloseVolume", {"name": self.volume["name"], "id": self.volume["id"]})
+        for sequence, (request, files) in enumerate(steps, 1):
+            snapshot = self.await_durable(request)
+            expect(user, "the sequence of a capture", self.name, sequence, int(snapshot["sequence"]))
+            if sequence == len(steps) or random.random() < 0.3:
+                expect(user, "the files of a capture", snapshot["id"], digest(files), restored(snapshot["id"]))
+        return steps[-1][1]
+
+
+def restored(snapshot: str) -> str:
+    """Returns the digest of a snapshot's files, and waits through faults."""
+    directory = tempfile.mkdtemp(dir=run.path("tmp"))
+    try:
+        while True:
+            process = cli.start("restore", snapshot, directory)
+            cli.wait(process)
+            if process.returncode != 7:  # That says that nobody has answered.
+                return str(digest({file.name: file.read_bytes() for file in Path(directory).iterdir()}))
+    finally:
+        shutil.rmtree(directory)
+
+
+def new_template() -> tuple[str, Files]:
+    files = {name: os.urandom(size) for name, size in SIZES.items()}
+    directory = Path(tempfile.mkdtemp(dir=run.path("tmp")))
+    for name, data in files.items():
+        (directory / name).write_bytes(data)
+    while not (pushed := cli.do("push", "--namespace", NAMESPACE, *(f"{name}={directory / name}" for name in files))):
+        time.sleep(1)
+    shutil.rmtree(directory)
+    return pushed, files
+
+
+def rollout() -> None:
+    source, files = new_template()
+    for _ in range(30):
+        if not run.going():
+            break
+        box = Generation()
+        try:
+            box.fork(source, files)
+            delete(user, source)
+            source = box.volume["sandbox"]["id"]
+            files = box.work()
+        except Refused as refusal:
+            if not (isinstance(refusal, Lost) or box.lost()):
+                expect(user, "a refusal of a rollout's own request", str(refusal), None, refusal.reason)
+            return
+        finally:
+            box.close()
+
+
+def clear_up() -> None:
+    while not os.path.exists(run.path("calm")):
+        time.sleep(0.2)
+    for method, field in (("ListSandboxes", "sandboxes"), ("ListSnapshots", "snapshots")):
+        for left in user.listing(method, field, namespace=NAMESPACE):
+            with contextlib.suppress(Refused):  # It is a checkpoint, and has just gone with its sandbox.
+                delete(user, left["id"])
+
+
+run.loop(4, 0.2, rollout)
+run.finish()
+clear_up()
+os._exit(0)  # A read on a fenced host may never end.
