@@ -72,7 +72,7 @@ func TestResumesByNameNeedNoWriteToTheBucket(t *testing.T) {
 	w.expect(named == template.Id, named)
 	ask(w, bare.GetSnapshot, &api.GetSnapshotRequest{Snapshot: named})
 	hold := w.pin(named)
-	w.pin(family[1].Id) // The deletion that failed has left no trace.
+	w.pin(family[1].Id)                                                                       // The deletion that failed has left no trace.
 	draft, err := w.host.Beside(other.Id).AddLayers(w.ctx, template.Head, randomLayers(1)...) // Its link is tentative.
 	w.check(err)
 	w.check(hold.Release(w.ctx))
