@@ -67,6 +67,8 @@ func Check(model, changed string) Result {
 		return explore(committee{}, committeeNext, func(committee) bool { return true })
 	case "chair":
 		return explore(chair{}, chairNext, func(chair) bool { return true })
+	case "intent":
+		return explore(intent{}, intentNext, func(intent) bool { return true })
 	case "group":
 		return explore(group{}, groupNext, func(group) bool { return true })
 	case "block":
