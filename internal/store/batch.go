@@ -200,11 +200,12 @@ func (l *Layers) glance(keys []string, guards []*guard) []*s3.Head {
 	return found
 }
 
-// A run is the keys that are asked for on one connection to a bucket.
+// A run is the keys that are asked for together in a bucket, which is on one connection unless it sweeps.
 type run struct {
 	guard  *guard
 	keys   []string
 	places []int // of those keys among all
+	sweeps bool  // the bucket is distant, so each key needs a connection of its own
 }
 
 // planRuns takes the guard of each key's bucket.
@@ -218,9 +219,12 @@ func (l *Layers) planRuns(keys []string, guards []*guard) (runs []run) {
 			}
 		}
 		length := s3.RunLength(g.Bucket)
+		if _, isClient := g.Bucket.(*s3.Client); isClient && length == 1 && len(all.keys) <= maxRequests {
+			length, all.sweeps = s3.MaxSweep, true
+		}
 		for from := 0; from < len(all.keys); from += length {
 			to := min(from+length, len(all.keys))
-			runs = append(runs, run{g, all.keys[from:to], all.places[from:to]})
+			runs = append(runs, run{g, all.keys[from:to], all.places[from:to], all.sweeps})
 		}
 	}
 	return runs
@@ -230,5 +234,28 @@ func (r run) glance(ctx context.Context) []*s3.Head {
 	if r.guard.layers.mayUseLayers() != nil {
 		return make([]*s3.Head, len(r.keys))
 	}
-	return hedge.Do(ctx, &r.guard.heads, func(ctx context.Context) []*s3.Head { return s3.Glance(ctx, r.guard.Bucket, r.keys) })
+	if r.sweeps {
+		return r.guard.sweep(ctx, r.keys)
+	}
+	return r.guard.glance(ctx, r.keys)
+}
+
+func (g *guard) glance(ctx context.Context, keys []string) []*s3.Head {
+	return hedge.Do(ctx, &g.heads, func(ctx context.Context) []*s3.Head { return s3.Glance(ctx, g.Bucket, keys) })
+}
+
+// sweep asks again, one by one, for the keys whose replies are late.
+func (g *guard) sweep(ctx context.Context, keys []string) []*s3.Head {
+	began := time.Now()
+	found, again := s3.Sweep(ctx, g.Bucket, keys, g.heads.Delay())
+	if found == nil {
+		found = make([]*s3.Head, len(keys))
+		for i := range keys {
+			again = append(again, i)
+		}
+	} else if len(again) == 0 {
+		g.heads.Note(time.Since(began))
+	}
+	inParallel(len(again), func(k int) { found[again[k]] = g.glance(ctx, keys[again[k]:again[k]+1])[0] })
+	return found
 }

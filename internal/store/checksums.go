@@ -41,7 +41,11 @@ const probesAtOnce = 8
 func (p checksumProbes) begin(l *Layers, layers []schema.Layer) {
 	for _, layer := range layers {
 		if g := l.guardOf(layer.ID); p[g] == nil {
-			p[g] = g.checksumProbes.JoinAmong(probesAtOnce, g.requireCheckedChecksums)
+			most := probesAtOnce
+			if g.budget.Throttling() != nil {
+				most = 1
+			}
+			p[g] = g.checksumProbes.JoinAmong(most, g.requireCheckedChecksums)
 		}
 	}
 }

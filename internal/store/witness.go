@@ -122,15 +122,19 @@ func (l *Layers) findAll(ctx context.Context, sought Sought) error {
 	errs := make([]error, len(keys))
 	inParallel(len(runs), func(r int) {
 		run := runs[r]
+		var unseen []int
 		for k, head := range run.glance(ctx) {
-			if head != nil {
-				continue
+			if head == nil {
+				unseen = append(unseen, k)
 			}
+		}
+		inParallelUpTo(len(unseen), max(maxRequests/len(runs), 1), func(u int) {
+			k := unseen[u]
 			errs[run.places[k]] = run.guard.lookFor(ctx, run.keys[k])
 			if errors.Is(errs[run.places[k]], s3.ErrMissing) {
 				cancel()
 			}
-		}
+		})
 	})
 	return clearest(errs)
 }

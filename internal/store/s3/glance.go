@@ -79,18 +79,7 @@ func (s *Client) glance(ctx context.Context, keys []string, found []*Head) {
 	if err != nil {
 		return
 	}
-	t := signer.recent(&signer.heads, http.MethodHead, askForChecksum, TransferLife, s.signingTime())
-	pen := t.takePen()
-	requests := conn.requests[:0]
-	for _, key := range keys {
-		key = escape(s.prefix + key)
-		signature := pen.sign(pen.begin(key))
-		requests = hex.AppendEncode(appendAll(requests, "HEAD ", signer.path, key, t.urlAfter), signature[:])
-		requests = appendAll(requests, " HTTP/1.1\r\nHost: ", signer.host, "\r\nX-Amz-Checksum-Mode: ENABLED\r\n\r\n")
-	}
-	conn.requests = requests
-	pen.Release()
-
+	conn.requests = s.appendHeads(conn.requests[:0], signer, keys)
 	began := time.Now()
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	err = conn.exchange(found)
@@ -106,11 +95,28 @@ func (s *Client) glance(ctx context.Context, keys []string, found []*Head) {
 	s.glances.giveBack(conn, time.Since(began)/time.Duration(len(keys)))
 }
 
+func (s *Client) appendHeads(requests []byte, signer *presigner, keys []string) []byte {
+	t := signer.recent(&signer.heads, http.MethodHead, askForChecksum, TransferLife, s.signingTime())
+	pen := t.takePen()
+	defer pen.Release()
+	for _, key := range keys {
+		key = escape(s.prefix + key)
+		signature := pen.sign(pen.begin(key))
+		requests = hex.AppendEncode(appendAll(requests, "HEAD ", signer.path, key, t.urlAfter), signature[:])
+		requests = appendAll(requests, " HTTP/1.1\r\nHost: ", signer.host, "\r\nX-Amz-Checksum-Mode: ENABLED\r\n\r\n")
+	}
+	return requests
+}
+
 // exchange sends the requests, and reads their replies. After an error, the connection must be closed.
 func (c *glanceConn) exchange(found []*Head) error {
 	if _, err := c.Write(c.requests); err != nil {
 		return err
 	}
+	return c.readReplies(found)
+}
+
+func (c *glanceConn) readReplies(found []*Head) error {
 	replies := make([]headReply, len(found))
 	for i := range replies {
 		reply := &replies[i]
