@@ -17,6 +17,9 @@ import (
 // callsPerShard is how many batches a pass has in progress on one shard.
 const callsPerShard = 4
 
+// longChecksAtOnce is how many shards may be reading large layers for one pass. A busy namespace needs more than one node's bandwidth.
+const longChecksAtOnce = 8
+
 // mostRelated is how many snapshots a request names beside those of its batch. That many IDs fill less than half of the 1 MiB that a node accepts.
 const mostRelated = 16_000
 
@@ -50,8 +53,8 @@ type pass struct {
 	unfinished  groupSet
 	failedCalls atomic.Int64
 
-	readsLong   atomic.Bool // a check has outlasted a call
-	longReading sync.Mutex
+	readsLong    atomic.Bool                  // a check has outlasted a call
+	longReadings [longChecksAtOnce]sync.Mutex // each shard has one of these
 
 	mu      sync.Mutex // for the calls that run side by side
 	failure error      // the first error that the pass has continued after
@@ -310,9 +313,10 @@ func (p *pass) checkKept(ctx context.Context, req *api.CheckKeptRequest) (*api.C
 		}
 		p.readsLong.Store(true)
 	}
-	// Large layers take a node's bandwidth, and it remembers only so many unfinished readings. So such checks take turns.
-	p.longReading.Lock()
-	defer p.longReading.Unlock()
+	// Large layers take a node's bandwidth, and it remembers only so many unfinished readings. So a shard's checks take turns.
+	turn := &p.longReadings[req.Shard%longChecksAtOnce]
+	turn.Lock()
+	defer turn.Unlock()
 	for try := 1; ; try++ {
 		reply, err := call(ctx, p.cluster.CheckKept, req)
 		if !reply.GetUnfinished() || try == mostTries {
