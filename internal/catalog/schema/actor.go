@@ -29,12 +29,19 @@ func findHolder(actor string) (_ actorWithHolder, found bool) {
 }
 
 func (a *actorWithHolder) fields(c *codec, text *string) {
-	c.text(&a.before)
+	if !c.reading {
+		c.text(&a.before)
+		a.holderFields(c)
+		c.text(&a.after)
+		return
+	}
+	before := c.take(c.uvarint()) // Every pin reads a snapshot, so the pieces get no strings of their own.
+	a.holderFields(c)
+	*text = string(before) + a.holder.String() + string(c.take(c.uvarint()))
+}
+
+func (a *actorWithHolder) holderFields(c *codec) {
 	number(c, &a.holder.Home)
 	number(c, &a.holder.Number)
 	c.fixed(a.holder.Signature[:])
-	c.text(&a.after)
-	if c.reading {
-		*text = a.before + a.holder.String() + a.after
-	}
 }

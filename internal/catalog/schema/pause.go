@@ -71,7 +71,9 @@ func (s *State) WhyPaused() string {
 		}
 	}
 	p := s.Pauses
-	add(s.Losses.Alarms > 0, s.Losses.alarm())
+	if s.Losses.Alarms > 0 {
+		texts = append(texts, s.Losses.alarm())
+	}
 	add(p.Has(PausedByAlarm), p.Alarm)
 	add(p.Has(PausedBySalvage), "the catalog was salvaged; run tidemark fsck, and then gc resume --restored")
 	add(p.Has(PausedByAcceptedLoss), "an operator accepted the loss of layers; run tidemark fsck, and then gc resume")

@@ -6,6 +6,7 @@ package certs
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"fmt"
 	"math/big"
 	"os"
@@ -58,7 +59,13 @@ var idForm = regexp.MustCompile(`^(host|user|admin|node)-[0-9a-f]{20}$`)
 func IsID(id string) bool { return idForm.MatchString(id) }
 
 // ID returns the ID of a certificate.
-func ID(role Role, serial *big.Int) string { return fmt.Sprintf("%s-%0*x", role, 2*serialSize, serial) }
+func ID(role Role, serial *big.Int) string {
+	if serial.Sign() < 0 || serial.BitLen() > 8*serialSize {
+		return fmt.Sprintf("%s-%0*x", role, 2*serialSize, serial)
+	}
+	var raw [serialSize]byte // Connections between nodes ask for this at every read and write.
+	return string(role) + "-" + hex.EncodeToString(serial.FillBytes(raw[:]))
+}
 
 // IdentityOf reads a certificate. It does not verify it.
 func IdentityOf(c *x509.Certificate) *Identity {
