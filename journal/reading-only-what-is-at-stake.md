@@ -17,3 +17,36 @@ For forks of a template of 20 layers under keep-last-3, that was 87 requests for
 | **One batch for a snapshot's successors** | Chosen. Batches went by ID, so a sandbox's three successors were usually in three of them, and read six layers in place of three. |
 
 A deletion under keep-last-N now takes one GET for each object of N checkpoints. Several deletions in one sandbox and one pass share those.
+
+## What it gained
+
+A thousand forks took 200 checkpoints a second under keep-last-3, and one pass then made about 9,000 deletions. The store counted 13.7 requests for each before, and 1.35 after.
+That pass had nine deletions in each sandbox, so it flatters both. A lone deletion takes three GETs, or six if a checkpoint has two layers.
+
+## The bytes
+
+A fleet that makes three million snapshots a day, each of two layers of 20 MB, stores 120 TB a day, or 1.4 GB a second.
+Its sandboxes are checkpointed every 19 minutes, so a pass seldom finds two due in one, and keep-last-3 reads every byte three times.
+
+Twelve sandboxes with such layers had 22 deletions in one pass. It made 90 GETs, of 1.8 GB, and cost the nodes about 2 s of CPU beyond their idling. That is one run on a busy machine, and without TLS to the store.
+The rest is calculated, with 0.35 s added for each GB of TLS.
+
+| | GB a second | Cores | Each of 3 nodes | Each of 15 |
+|---|--:|--:|---|---|
+| Expiry, a rule by age, or keep-last-1 | 1.4 | 2 | 4 Gbit/s | 0.7 Gbit/s |
+| Keep-last-3 | 4.2 | 6 | **11 Gbit/s** | 2.2 Gbit/s |
+
+So fifteen nodes can do it, and three cannot. One namespace's long checks also took turns across all shards, which would have held it to one node's speed. Eight shards now read at once; that has not been run at this size.
+
+**A merge costs more.** A merged checkpoint does not descend from the one before, so its whole chain is read, with its template, for up to N deletions. Checks share that only within a batch.
+
+### Moving the reading off the nodes
+
+None of this is built.
+
+| Option | For | Against |
+|---|---|---|
+| A rule waits until N are due in a sandbox | Five readings for three deletions, in place of nine | It stores up to twice as many checkpoints, and changes when a rule acts. |
+| The store hashes a server-side copy | No byte reaches a node. | Each check writes the layer again, and not every store hashes what it copies. |
+| **The sandbox's host reads, and answers a challenge** | 2,000 hosts need 17 Mbit/s each, and a host that lies harms only a sandbox that it writes. | It has the bytes in its cache, so only its honesty makes it ask the store. A closed sandbox still needs a node. |
+| A merge names the checkpoint that it continues | The template need not be read, since the doomed one needs every block of it that the merge does. | That rests on the host's word too. |
