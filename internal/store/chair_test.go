@@ -145,6 +145,7 @@ func TestChairs(t *testing.T) {
 			older := chair.upload(c.original)
 			c.twin.with(func() { c.twin.objects[chair.Key(older.ID)] = []byte{0} })
 			address.movesTo.Store(c.twin)
+			defer address.movesTo.Store(nil) // No request may be asleep when the test ends.
 			keys := []string{chair.Key(chair.upload(c.twin).ID), chair.Key(older.ID)}
 			if found, _ := nodes[0].Witness(t.Context(), "i", Sought{Keys: keys, AsChair: true}); found {
 				t.Error("the chair vouches for a layer that is only in the copy")
