@@ -49,6 +49,11 @@ const (
 	// AgentServiceAttachFirecrackerProcedure is the fully-qualified name of the AgentService's
 	// AttachFirecracker RPC.
 	AgentServiceAttachFirecrackerProcedure = "/tidemark.v1.AgentService/AttachFirecracker"
+	// AgentServiceAttachVmProcedure is the fully-qualified name of the AgentService's AttachVm RPC.
+	AgentServiceAttachVmProcedure = "/tidemark.v1.AgentService/AttachVm"
+	// AgentServiceSetVmPausedProcedure is the fully-qualified name of the AgentService's SetVmPaused
+	// RPC.
+	AgentServiceSetVmPausedProcedure = "/tidemark.v1.AgentService/SetVmPaused"
 	// AgentServiceCheckpointVolumeProcedure is the fully-qualified name of the AgentService's
 	// CheckpointVolume RPC.
 	AgentServiceCheckpointVolumeProcedure = "/tidemark.v1.AgentService/CheckpointVolume"
@@ -93,6 +98,8 @@ type AgentServiceClient interface {
 	ExtendVolume(context.Context, *ExtendVolumeRequest) (*ExtendVolumeResponse, error)
 	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
 	AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error)
+	AttachVm(context.Context, *AttachVmRequest) (*AttachVmResponse, error)
+	SetVmPaused(context.Context, *SetVmPausedRequest) (*SetVmPausedResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CaptureVolume(context.Context, *CaptureVolumeRequest) (*CaptureVolumeResponse, error)
 	AwaitCapture(context.Context, *AwaitCaptureRequest) (*AwaitCaptureResponse, error)
@@ -146,6 +153,18 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceAttachFirecrackerProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("AttachFirecracker")),
+			connect.WithClientOptions(opts...),
+		),
+		attachVm: connect.NewClient[AttachVmRequest, AttachVmResponse](
+			httpClient,
+			baseURL+AgentServiceAttachVmProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("AttachVm")),
+			connect.WithClientOptions(opts...),
+		),
+		setVmPaused: connect.NewClient[SetVmPausedRequest, SetVmPausedResponse](
+			httpClient,
+			baseURL+AgentServiceSetVmPausedProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SetVmPaused")),
 			connect.WithClientOptions(opts...),
 		),
 		checkpointVolume: connect.NewClient[CheckpointVolumeRequest, CheckpointVolumeResponse](
@@ -230,6 +249,8 @@ type agentServiceClient struct {
 	extendVolume        *connect.Client[ExtendVolumeRequest, ExtendVolumeResponse]
 	prepareQemu         *connect.Client[PrepareQemuRequest, PrepareQemuResponse]
 	attachFirecracker   *connect.Client[AttachFirecrackerRequest, AttachFirecrackerResponse]
+	attachVm            *connect.Client[AttachVmRequest, AttachVmResponse]
+	setVmPaused         *connect.Client[SetVmPausedRequest, SetVmPausedResponse]
 	checkpointVolume    *connect.Client[CheckpointVolumeRequest, CheckpointVolumeResponse]
 	captureVolume       *connect.Client[CaptureVolumeRequest, CaptureVolumeResponse]
 	awaitCapture        *connect.Client[AwaitCaptureRequest, AwaitCaptureResponse]
@@ -283,6 +304,24 @@ func (c *agentServiceClient) PrepareQemu(ctx context.Context, req *PrepareQemuRe
 // AttachFirecracker calls tidemark.v1.AgentService.AttachFirecracker.
 func (c *agentServiceClient) AttachFirecracker(ctx context.Context, req *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error) {
 	response, err := c.attachFirecracker.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AttachVm calls tidemark.v1.AgentService.AttachVm.
+func (c *agentServiceClient) AttachVm(ctx context.Context, req *AttachVmRequest) (*AttachVmResponse, error) {
+	response, err := c.attachVm.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetVmPaused calls tidemark.v1.AgentService.SetVmPaused.
+func (c *agentServiceClient) SetVmPaused(ctx context.Context, req *SetVmPausedRequest) (*SetVmPausedResponse, error) {
+	response, err := c.setVmPaused.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -404,6 +443,8 @@ type AgentServiceHandler interface {
 	ExtendVolume(context.Context, *ExtendVolumeRequest) (*ExtendVolumeResponse, error)
 	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
 	AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error)
+	AttachVm(context.Context, *AttachVmRequest) (*AttachVmResponse, error)
+	SetVmPaused(context.Context, *SetVmPausedRequest) (*SetVmPausedResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CaptureVolume(context.Context, *CaptureVolumeRequest) (*CaptureVolumeResponse, error)
 	AwaitCapture(context.Context, *AwaitCaptureRequest) (*AwaitCaptureResponse, error)
@@ -453,6 +494,18 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceAttachFirecrackerProcedure,
 		svc.AttachFirecracker,
 		connect.WithSchema(agentServiceMethods.ByName("AttachFirecracker")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceAttachVmHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceAttachVmProcedure,
+		svc.AttachVm,
+		connect.WithSchema(agentServiceMethods.ByName("AttachVm")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceSetVmPausedHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceSetVmPausedProcedure,
+		svc.SetVmPaused,
+		connect.WithSchema(agentServiceMethods.ByName("SetVmPaused")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceCheckpointVolumeHandler := connect.NewUnaryHandlerSimple(
@@ -539,6 +592,10 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServicePrepareQemuHandler.ServeHTTP(w, r)
 		case AgentServiceAttachFirecrackerProcedure:
 			agentServiceAttachFirecrackerHandler.ServeHTTP(w, r)
+		case AgentServiceAttachVmProcedure:
+			agentServiceAttachVmHandler.ServeHTTP(w, r)
+		case AgentServiceSetVmPausedProcedure:
+			agentServiceSetVmPausedHandler.ServeHTTP(w, r)
 		case AgentServiceCheckpointVolumeProcedure:
 			agentServiceCheckpointVolumeHandler.ServeHTTP(w, r)
 		case AgentServiceCaptureVolumeProcedure:
@@ -590,6 +647,14 @@ func (UnimplementedAgentServiceHandler) PrepareQemu(context.Context, *PrepareQem
 
 func (UnimplementedAgentServiceHandler) AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.AttachFirecracker is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) AttachVm(context.Context, *AttachVmRequest) (*AttachVmResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.AttachVm is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SetVmPaused(context.Context, *SetVmPausedRequest) (*SetVmPausedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.SetVmPaused is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error) {

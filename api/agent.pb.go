@@ -938,6 +938,240 @@ func (x *AttachFirecrackerResponse) GetUntracked() string {
 	return ""
 }
 
+// Says that a VM which is running already is the volume's. The agent takes the caller's word, unless the VM is known to be
+// another volume's. Without this, PrepareQemu or AttachFirecracker, a VM is saved only if it writes a file of the volume, or was loaded from it.
+type AttachVmRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"` // as in CheckpointVolumeRequest
+	// Types that are valid to be assigned to Vmm:
+	//
+	//	*AttachVmRequest_Firecracker
+	//	*AttachVmRequest_Qemu
+	Vmm           isAttachVmRequest_Vmm `protobuf_oneof:"vmm"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttachVmRequest) Reset() {
+	*x = AttachVmRequest{}
+	mi := &file_agent_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachVmRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachVmRequest) ProtoMessage() {}
+
+func (x *AttachVmRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachVmRequest.ProtoReflect.Descriptor instead.
+func (*AttachVmRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AttachVmRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AttachVmRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AttachVmRequest) GetVmm() isAttachVmRequest_Vmm {
+	if x != nil {
+		return x.Vmm
+	}
+	return nil
+}
+
+func (x *AttachVmRequest) GetFirecracker() *Firecracker {
+	if x != nil {
+		if x, ok := x.Vmm.(*AttachVmRequest_Firecracker); ok {
+			return x.Firecracker
+		}
+	}
+	return nil
+}
+
+func (x *AttachVmRequest) GetQemu() *Qemu {
+	if x != nil {
+		if x, ok := x.Vmm.(*AttachVmRequest_Qemu); ok {
+			return x.Qemu
+		}
+	}
+	return nil
+}
+
+type isAttachVmRequest_Vmm interface {
+	isAttachVmRequest_Vmm()
+}
+
+type AttachVmRequest_Firecracker struct {
+	Firecracker *Firecracker `protobuf:"bytes,3,opt,name=firecracker,proto3,oneof"`
+}
+
+type AttachVmRequest_Qemu struct {
+	Qemu *Qemu `protobuf:"bytes,4,opt,name=qemu,proto3,oneof"` // checkpoints then capture it by default
+}
+
+func (*AttachVmRequest_Firecracker) isAttachVmRequest_Vmm() {}
+
+func (*AttachVmRequest_Qemu) isAttachVmRequest_Vmm() {}
+
+type AttachVmResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttachVmResponse) Reset() {
+	*x = AttachVmResponse{}
+	mi := &file_agent_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachVmResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachVmResponse) ProtoMessage() {}
+
+func (x *AttachVmResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachVmResponse.ProtoReflect.Descriptor instead.
+func (*AttachVmResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{12}
+}
+
+// Pauses a VM that the agent has started or attached, or lets it go on. It waits for any capture, and the agent never
+// ends such a pause by itself. While the volume is being suspended, letting the VM go on gets `volume_in_use`.
+type SetVmPausedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"` // as in CheckpointVolumeRequest
+	Paused        bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetVmPausedRequest) Reset() {
+	*x = SetVmPausedRequest{}
+	mi := &file_agent_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetVmPausedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetVmPausedRequest) ProtoMessage() {}
+
+func (x *SetVmPausedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetVmPausedRequest.ProtoReflect.Descriptor instead.
+func (*SetVmPausedRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SetVmPausedRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetVmPausedRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SetVmPausedRequest) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+type SetVmPausedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetVmPausedResponse) Reset() {
+	*x = SetVmPausedResponse{}
+	mi := &file_agent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetVmPausedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetVmPausedResponse) ProtoMessage() {}
+
+func (x *SetVmPausedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetVmPausedResponse.ProtoReflect.Descriptor instead.
+func (*SetVmPausedResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{14}
+}
+
 // Publishes a volume's files as they are at one instant during the call. The reply comes when the
 // snapshot is durable. After a failure nothing is lost: the next checkpoint has the same changes.
 type CheckpointVolumeRequest struct {
@@ -960,7 +1194,7 @@ type CheckpointVolumeRequest struct {
 	// Many hosts will resume the snapshot, so store all of its VM's working set together, even the pages that have not changed.
 	Template bool  `protobuf:"varint,260,opt,name=template,proto3" json:"template,omitempty"`
 	TtlMs    int64 `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never
-	// The VMM to pause, capture and resume. By default it is the QEMU of PrepareQemu, if there is
+	// The VMM to pause, capture and resume. By default it is the QEMU of PrepareQemu or AttachVm, if there is
 	// one. Otherwise the files are taken as they are, unless they have the saved memory of a VM,
 	// which would no longer match its disks.
 	//
@@ -992,7 +1226,7 @@ type CheckpointVolumeRequest struct {
 
 func (x *CheckpointVolumeRequest) Reset() {
 	*x = CheckpointVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[11]
+	mi := &file_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1238,7 @@ func (x *CheckpointVolumeRequest) String() string {
 func (*CheckpointVolumeRequest) ProtoMessage() {}
 
 func (x *CheckpointVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[11]
+	mi := &file_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1251,7 @@ func (x *CheckpointVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{11}
+	return file_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckpointVolumeRequest) GetName() string {
@@ -1178,7 +1412,7 @@ type CheckpointVolumeResponse struct {
 
 func (x *CheckpointVolumeResponse) Reset() {
 	*x = CheckpointVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[12]
+	mi := &file_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1424,7 @@ func (x *CheckpointVolumeResponse) String() string {
 func (*CheckpointVolumeResponse) ProtoMessage() {}
 
 func (x *CheckpointVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[12]
+	mi := &file_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1437,7 @@ func (x *CheckpointVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{12}
+	return file_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckpointVolumeResponse) GetSnapshot() *Snapshot {
@@ -1243,7 +1477,7 @@ type CaptureVolumeRequest struct {
 
 func (x *CaptureVolumeRequest) Reset() {
 	*x = CaptureVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1489,7 @@ func (x *CaptureVolumeRequest) String() string {
 func (*CaptureVolumeRequest) ProtoMessage() {}
 
 func (x *CaptureVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1502,7 @@ func (x *CaptureVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CaptureVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{13}
+	return file_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CaptureVolumeRequest) GetCheckpoint() *CheckpointVolumeRequest {
@@ -1290,7 +1524,7 @@ type CaptureVolumeResponse struct {
 
 func (x *CaptureVolumeResponse) Reset() {
 	*x = CaptureVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1536,7 @@ func (x *CaptureVolumeResponse) String() string {
 func (*CaptureVolumeResponse) ProtoMessage() {}
 
 func (x *CaptureVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1549,7 @@ func (x *CaptureVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CaptureVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{14}
+	return file_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CaptureVolumeResponse) GetId() uint64 {
@@ -1359,7 +1593,7 @@ type AwaitCaptureRequest struct {
 
 func (x *AwaitCaptureRequest) Reset() {
 	*x = AwaitCaptureRequest{}
-	mi := &file_agent_proto_msgTypes[15]
+	mi := &file_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1605,7 @@ func (x *AwaitCaptureRequest) String() string {
 func (*AwaitCaptureRequest) ProtoMessage() {}
 
 func (x *AwaitCaptureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[15]
+	mi := &file_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1618,7 @@ func (x *AwaitCaptureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitCaptureRequest.ProtoReflect.Descriptor instead.
 func (*AwaitCaptureRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{15}
+	return file_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AwaitCaptureRequest) GetName() string {
@@ -1417,7 +1651,7 @@ type AwaitCaptureResponse struct {
 
 func (x *AwaitCaptureResponse) Reset() {
 	*x = AwaitCaptureResponse{}
-	mi := &file_agent_proto_msgTypes[16]
+	mi := &file_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1663,7 @@ func (x *AwaitCaptureResponse) String() string {
 func (*AwaitCaptureResponse) ProtoMessage() {}
 
 func (x *AwaitCaptureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[16]
+	mi := &file_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1676,7 @@ func (x *AwaitCaptureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitCaptureResponse.ProtoReflect.Descriptor instead.
 func (*AwaitCaptureResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{16}
+	return file_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AwaitCaptureResponse) GetSnapshot() *Snapshot {
@@ -1466,7 +1700,7 @@ type ScheduleCheckpointsRequest struct {
 
 func (x *ScheduleCheckpointsRequest) Reset() {
 	*x = ScheduleCheckpointsRequest{}
-	mi := &file_agent_proto_msgTypes[17]
+	mi := &file_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1712,7 @@ func (x *ScheduleCheckpointsRequest) String() string {
 func (*ScheduleCheckpointsRequest) ProtoMessage() {}
 
 func (x *ScheduleCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[17]
+	mi := &file_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1725,7 @@ func (x *ScheduleCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ScheduleCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{17}
+	return file_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScheduleCheckpointsRequest) GetCheckpoint() *CheckpointVolumeRequest {
@@ -1516,7 +1750,7 @@ type ScheduleCheckpointsResponse struct {
 
 func (x *ScheduleCheckpointsResponse) Reset() {
 	*x = ScheduleCheckpointsResponse{}
-	mi := &file_agent_proto_msgTypes[18]
+	mi := &file_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1762,7 @@ func (x *ScheduleCheckpointsResponse) String() string {
 func (*ScheduleCheckpointsResponse) ProtoMessage() {}
 
 func (x *ScheduleCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[18]
+	mi := &file_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1775,7 @@ func (x *ScheduleCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ScheduleCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{18}
+	return file_agent_proto_rawDescGZIP(), []int{22}
 }
 
 // Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
@@ -1559,7 +1793,7 @@ type SuspendVolumeRequest struct {
 
 func (x *SuspendVolumeRequest) Reset() {
 	*x = SuspendVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[19]
+	mi := &file_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1805,7 @@ func (x *SuspendVolumeRequest) String() string {
 func (*SuspendVolumeRequest) ProtoMessage() {}
 
 func (x *SuspendVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[19]
+	mi := &file_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1818,7 @@ func (x *SuspendVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendVolumeRequest.ProtoReflect.Descriptor instead.
 func (*SuspendVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{19}
+	return file_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SuspendVolumeRequest) GetCheckpoint() *CheckpointVolumeRequest {
@@ -1604,7 +1838,7 @@ type SuspendVolumeResponse struct {
 
 func (x *SuspendVolumeResponse) Reset() {
 	*x = SuspendVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[20]
+	mi := &file_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1850,7 @@ func (x *SuspendVolumeResponse) String() string {
 func (*SuspendVolumeResponse) ProtoMessage() {}
 
 func (x *SuspendVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[20]
+	mi := &file_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1863,7 @@ func (x *SuspendVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendVolumeResponse.ProtoReflect.Descriptor instead.
 func (*SuspendVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{20}
+	return file_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SuspendVolumeResponse) GetSnapshot() string {
@@ -1650,7 +1884,7 @@ type SetCordonRequest struct {
 
 func (x *SetCordonRequest) Reset() {
 	*x = SetCordonRequest{}
-	mi := &file_agent_proto_msgTypes[21]
+	mi := &file_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1896,7 @@ func (x *SetCordonRequest) String() string {
 func (*SetCordonRequest) ProtoMessage() {}
 
 func (x *SetCordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[21]
+	mi := &file_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1909,7 @@ func (x *SetCordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCordonRequest.ProtoReflect.Descriptor instead.
 func (*SetCordonRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{21}
+	return file_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetCordonRequest) GetCordoned() bool {
@@ -1693,7 +1927,7 @@ type SetCordonResponse struct {
 
 func (x *SetCordonResponse) Reset() {
 	*x = SetCordonResponse{}
-	mi := &file_agent_proto_msgTypes[22]
+	mi := &file_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1939,7 @@ func (x *SetCordonResponse) String() string {
 func (*SetCordonResponse) ProtoMessage() {}
 
 func (x *SetCordonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[22]
+	mi := &file_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1952,7 @@ func (x *SetCordonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCordonResponse.ProtoReflect.Descriptor instead.
 func (*SetCordonResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{22}
+	return file_agent_proto_rawDescGZIP(), []int{26}
 }
 
 // A running QEMU that maps the volume's memory file with share=off.
@@ -1731,7 +1965,7 @@ type Qemu struct {
 
 func (x *Qemu) Reset() {
 	*x = Qemu{}
-	mi := &file_agent_proto_msgTypes[23]
+	mi := &file_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1977,7 @@ func (x *Qemu) String() string {
 func (*Qemu) ProtoMessage() {}
 
 func (x *Qemu) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[23]
+	mi := &file_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1990,7 @@ func (x *Qemu) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qemu.ProtoReflect.Descriptor instead.
 func (*Qemu) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{23}
+	return file_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Qemu) GetSocket() string {
@@ -1776,7 +2010,7 @@ type NoVm struct {
 
 func (x *NoVm) Reset() {
 	*x = NoVm{}
-	mi := &file_agent_proto_msgTypes[24]
+	mi := &file_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +2022,7 @@ func (x *NoVm) String() string {
 func (*NoVm) ProtoMessage() {}
 
 func (x *NoVm) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[24]
+	mi := &file_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +2035,7 @@ func (x *NoVm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoVm.ProtoReflect.Descriptor instead.
 func (*NoVm) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{24}
+	return file_agent_proto_rawDescGZIP(), []int{28}
 }
 
 // A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on.
@@ -1815,7 +2049,7 @@ type Firecracker struct {
 
 func (x *Firecracker) Reset() {
 	*x = Firecracker{}
-	mi := &file_agent_proto_msgTypes[25]
+	mi := &file_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2061,7 @@ func (x *Firecracker) String() string {
 func (*Firecracker) ProtoMessage() {}
 
 func (x *Firecracker) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[25]
+	mi := &file_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2074,7 @@ func (x *Firecracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firecracker.ProtoReflect.Descriptor instead.
 func (*Firecracker) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{25}
+	return file_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Firecracker) GetSocket() string {
@@ -1874,7 +2108,7 @@ type CloseVolumeRequest struct {
 
 func (x *CloseVolumeRequest) Reset() {
 	*x = CloseVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[26]
+	mi := &file_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2120,7 @@ func (x *CloseVolumeRequest) String() string {
 func (*CloseVolumeRequest) ProtoMessage() {}
 
 func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[26]
+	mi := &file_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2133,7 @@ func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CloseVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{26}
+	return file_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CloseVolumeRequest) GetName() string {
@@ -1932,7 +2166,7 @@ type CloseVolumeResponse struct {
 
 func (x *CloseVolumeResponse) Reset() {
 	*x = CloseVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[27]
+	mi := &file_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2178,7 @@ func (x *CloseVolumeResponse) String() string {
 func (*CloseVolumeResponse) ProtoMessage() {}
 
 func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[27]
+	mi := &file_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2191,7 @@ func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CloseVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{27}
+	return file_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CloseVolumeResponse) GetWasOpen() bool {
@@ -1979,7 +2213,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_agent_proto_msgTypes[28]
+	mi := &file_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2225,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[28]
+	mi := &file_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2238,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{28}
+	return file_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListVolumesRequest) GetStartedUnixMs() int64 {
@@ -2023,7 +2257,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_agent_proto_msgTypes[29]
+	mi := &file_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2269,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[29]
+	mi := &file_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2282,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{29}
+	return file_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -2072,7 +2306,7 @@ type WarmSnapshotRequest struct {
 
 func (x *WarmSnapshotRequest) Reset() {
 	*x = WarmSnapshotRequest{}
-	mi := &file_agent_proto_msgTypes[30]
+	mi := &file_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2318,7 @@ func (x *WarmSnapshotRequest) String() string {
 func (*WarmSnapshotRequest) ProtoMessage() {}
 
 func (x *WarmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[30]
+	mi := &file_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2331,7 @@ func (x *WarmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*WarmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{30}
+	return file_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WarmSnapshotRequest) GetSnapshot() string {
@@ -2138,7 +2372,7 @@ type WarmSnapshotResponse struct {
 
 func (x *WarmSnapshotResponse) Reset() {
 	*x = WarmSnapshotResponse{}
-	mi := &file_agent_proto_msgTypes[31]
+	mi := &file_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2384,7 @@ func (x *WarmSnapshotResponse) String() string {
 func (*WarmSnapshotResponse) ProtoMessage() {}
 
 func (x *WarmSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[31]
+	mi := &file_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2397,7 @@ func (x *WarmSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*WarmSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{31}
+	return file_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WarmSnapshotResponse) GetFetchedBytes() int64 {
@@ -2188,7 +2422,7 @@ type GetAgentStatusRequest struct {
 
 func (x *GetAgentStatusRequest) Reset() {
 	*x = GetAgentStatusRequest{}
-	mi := &file_agent_proto_msgTypes[32]
+	mi := &file_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2434,7 @@ func (x *GetAgentStatusRequest) String() string {
 func (*GetAgentStatusRequest) ProtoMessage() {}
 
 func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[32]
+	mi := &file_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2447,7 @@ func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{32}
+	return file_agent_proto_rawDescGZIP(), []int{36}
 }
 
 type GetAgentStatusResponse struct {
@@ -2234,7 +2468,7 @@ type GetAgentStatusResponse struct {
 
 func (x *GetAgentStatusResponse) Reset() {
 	*x = GetAgentStatusResponse{}
-	mi := &file_agent_proto_msgTypes[33]
+	mi := &file_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2480,7 @@ func (x *GetAgentStatusResponse) String() string {
 func (*GetAgentStatusResponse) ProtoMessage() {}
 
 func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[33]
+	mi := &file_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2493,7 @@ func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{33}
+	return file_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetAgentStatusResponse) GetVersion() string {
@@ -2344,7 +2578,7 @@ type AgentWait struct {
 
 func (x *AgentWait) Reset() {
 	*x = AgentWait{}
-	mi := &file_agent_proto_msgTypes[34]
+	mi := &file_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2590,7 @@ func (x *AgentWait) String() string {
 func (*AgentWait) ProtoMessage() {}
 
 func (x *AgentWait) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[34]
+	mi := &file_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2603,7 @@ func (x *AgentWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentWait.ProtoReflect.Descriptor instead.
 func (*AgentWait) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{34}
+	return file_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AgentWait) GetWhat() string {
@@ -2483,7 +2717,19 @@ const file_agent_proto_rawDesc = "" +
 	"\x05force\x18\x06 \x01(\bR\x05force\"Q\n" +
 	"\x19AttachFirecrackerResponse\x12\x16\n" +
 	"\x06loaded\x18\x01 \x01(\bR\x06loaded\x12\x1c\n" +
-	"\tuntracked\x18\x02 \x01(\tR\tuntracked\"\xf4\x04\n" +
+	"\tuntracked\x18\x02 \x01(\tR\tuntracked\"\xa3\x01\n" +
+	"\x0fAttachVmRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12<\n" +
+	"\vfirecracker\x18\x03 \x01(\v2\x18.tidemark.v1.FirecrackerH\x00R\vfirecracker\x12'\n" +
+	"\x04qemu\x18\x04 \x01(\v2\x11.tidemark.v1.QemuH\x00R\x04qemuB\x05\n" +
+	"\x03vmm\"\x12\n" +
+	"\x10AttachVmResponse\"P\n" +
+	"\x12SetVmPausedRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06paused\x18\x03 \x01(\bR\x06paused\"\x15\n" +
+	"\x13SetVmPausedResponse\"\xf4\x04\n" +
 	"\x17CheckpointVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18* \x01(\x04R\x02id\x12\x14\n" +
@@ -2581,14 +2827,16 @@ const file_agent_proto_rawDesc = "" +
 	"\tAgentWait\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\x03R\bwaitedMs\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause2\xd4\v\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause2\xef\f\n" +
 	"\fAgentService\x12M\n" +
 	"\n" +
 	"OpenVolume\x12\x1e.tidemark.v1.OpenVolumeRequest\x1a\x1f.tidemark.v1.OpenVolumeResponse\x12S\n" +
 	"\fCreateVolume\x12 .tidemark.v1.CreateVolumeRequest\x1a!.tidemark.v1.CreateVolumeResponse\x12S\n" +
 	"\fExtendVolume\x12 .tidemark.v1.ExtendVolumeRequest\x1a!.tidemark.v1.ExtendVolumeResponse\x12P\n" +
 	"\vPrepareQemu\x12\x1f.tidemark.v1.PrepareQemuRequest\x1a .tidemark.v1.PrepareQemuResponse\x12b\n" +
-	"\x11AttachFirecracker\x12%.tidemark.v1.AttachFirecrackerRequest\x1a&.tidemark.v1.AttachFirecrackerResponse\x12_\n" +
+	"\x11AttachFirecracker\x12%.tidemark.v1.AttachFirecrackerRequest\x1a&.tidemark.v1.AttachFirecrackerResponse\x12G\n" +
+	"\bAttachVm\x12\x1c.tidemark.v1.AttachVmRequest\x1a\x1d.tidemark.v1.AttachVmResponse\x12P\n" +
+	"\vSetVmPaused\x12\x1f.tidemark.v1.SetVmPausedRequest\x1a .tidemark.v1.SetVmPausedResponse\x12_\n" +
 	"\x10CheckpointVolume\x12$.tidemark.v1.CheckpointVolumeRequest\x1a%.tidemark.v1.CheckpointVolumeResponse\x12V\n" +
 	"\rCaptureVolume\x12!.tidemark.v1.CaptureVolumeRequest\x1a\".tidemark.v1.CaptureVolumeResponse\x12S\n" +
 	"\fAwaitCapture\x12 .tidemark.v1.AwaitCaptureRequest\x1a!.tidemark.v1.AwaitCaptureResponse\x12h\n" +
@@ -2614,7 +2862,7 @@ func file_agent_proto_rawDescGZIP() []byte {
 	return file_agent_proto_rawDescData
 }
 
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_agent_proto_goTypes = []any{
 	(*Volume)(nil),                      // 0: tidemark.v1.Volume
 	(*OpenVolumeRequest)(nil),           // 1: tidemark.v1.OpenVolumeRequest
@@ -2627,102 +2875,112 @@ var file_agent_proto_goTypes = []any{
 	(*PrepareQemuResponse)(nil),         // 8: tidemark.v1.PrepareQemuResponse
 	(*AttachFirecrackerRequest)(nil),    // 9: tidemark.v1.AttachFirecrackerRequest
 	(*AttachFirecrackerResponse)(nil),   // 10: tidemark.v1.AttachFirecrackerResponse
-	(*CheckpointVolumeRequest)(nil),     // 11: tidemark.v1.CheckpointVolumeRequest
-	(*CheckpointVolumeResponse)(nil),    // 12: tidemark.v1.CheckpointVolumeResponse
-	(*CaptureVolumeRequest)(nil),        // 13: tidemark.v1.CaptureVolumeRequest
-	(*CaptureVolumeResponse)(nil),       // 14: tidemark.v1.CaptureVolumeResponse
-	(*AwaitCaptureRequest)(nil),         // 15: tidemark.v1.AwaitCaptureRequest
-	(*AwaitCaptureResponse)(nil),        // 16: tidemark.v1.AwaitCaptureResponse
-	(*ScheduleCheckpointsRequest)(nil),  // 17: tidemark.v1.ScheduleCheckpointsRequest
-	(*ScheduleCheckpointsResponse)(nil), // 18: tidemark.v1.ScheduleCheckpointsResponse
-	(*SuspendVolumeRequest)(nil),        // 19: tidemark.v1.SuspendVolumeRequest
-	(*SuspendVolumeResponse)(nil),       // 20: tidemark.v1.SuspendVolumeResponse
-	(*SetCordonRequest)(nil),            // 21: tidemark.v1.SetCordonRequest
-	(*SetCordonResponse)(nil),           // 22: tidemark.v1.SetCordonResponse
-	(*Qemu)(nil),                        // 23: tidemark.v1.Qemu
-	(*NoVm)(nil),                        // 24: tidemark.v1.NoVm
-	(*Firecracker)(nil),                 // 25: tidemark.v1.Firecracker
-	(*CloseVolumeRequest)(nil),          // 26: tidemark.v1.CloseVolumeRequest
-	(*CloseVolumeResponse)(nil),         // 27: tidemark.v1.CloseVolumeResponse
-	(*ListVolumesRequest)(nil),          // 28: tidemark.v1.ListVolumesRequest
-	(*ListVolumesResponse)(nil),         // 29: tidemark.v1.ListVolumesResponse
-	(*WarmSnapshotRequest)(nil),         // 30: tidemark.v1.WarmSnapshotRequest
-	(*WarmSnapshotResponse)(nil),        // 31: tidemark.v1.WarmSnapshotResponse
-	(*GetAgentStatusRequest)(nil),       // 32: tidemark.v1.GetAgentStatusRequest
-	(*GetAgentStatusResponse)(nil),      // 33: tidemark.v1.GetAgentStatusResponse
-	(*AgentWait)(nil),                   // 34: tidemark.v1.AgentWait
-	nil,                                 // 35: tidemark.v1.Volume.FilesEntry
-	nil,                                 // 36: tidemark.v1.CreateVolumeRequest.FilesEntry
-	nil,                                 // 37: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	(*Terms)(nil),                       // 38: tidemark.v1.Terms
-	(*OpenedSandbox)(nil),               // 39: tidemark.v1.OpenedSandbox
-	(*Snapshot)(nil),                    // 40: tidemark.v1.Snapshot
-	(*Problem)(nil),                     // 41: tidemark.v1.Problem
-	(*InspectImageRequest)(nil),         // 42: tidemark.v1.InspectImageRequest
-	(*ImportImageRequest)(nil),          // 43: tidemark.v1.ImportImageRequest
-	(*InspectImageResponse)(nil),        // 44: tidemark.v1.InspectImageResponse
-	(*ImportImageResponse)(nil),         // 45: tidemark.v1.ImportImageResponse
+	(*AttachVmRequest)(nil),             // 11: tidemark.v1.AttachVmRequest
+	(*AttachVmResponse)(nil),            // 12: tidemark.v1.AttachVmResponse
+	(*SetVmPausedRequest)(nil),          // 13: tidemark.v1.SetVmPausedRequest
+	(*SetVmPausedResponse)(nil),         // 14: tidemark.v1.SetVmPausedResponse
+	(*CheckpointVolumeRequest)(nil),     // 15: tidemark.v1.CheckpointVolumeRequest
+	(*CheckpointVolumeResponse)(nil),    // 16: tidemark.v1.CheckpointVolumeResponse
+	(*CaptureVolumeRequest)(nil),        // 17: tidemark.v1.CaptureVolumeRequest
+	(*CaptureVolumeResponse)(nil),       // 18: tidemark.v1.CaptureVolumeResponse
+	(*AwaitCaptureRequest)(nil),         // 19: tidemark.v1.AwaitCaptureRequest
+	(*AwaitCaptureResponse)(nil),        // 20: tidemark.v1.AwaitCaptureResponse
+	(*ScheduleCheckpointsRequest)(nil),  // 21: tidemark.v1.ScheduleCheckpointsRequest
+	(*ScheduleCheckpointsResponse)(nil), // 22: tidemark.v1.ScheduleCheckpointsResponse
+	(*SuspendVolumeRequest)(nil),        // 23: tidemark.v1.SuspendVolumeRequest
+	(*SuspendVolumeResponse)(nil),       // 24: tidemark.v1.SuspendVolumeResponse
+	(*SetCordonRequest)(nil),            // 25: tidemark.v1.SetCordonRequest
+	(*SetCordonResponse)(nil),           // 26: tidemark.v1.SetCordonResponse
+	(*Qemu)(nil),                        // 27: tidemark.v1.Qemu
+	(*NoVm)(nil),                        // 28: tidemark.v1.NoVm
+	(*Firecracker)(nil),                 // 29: tidemark.v1.Firecracker
+	(*CloseVolumeRequest)(nil),          // 30: tidemark.v1.CloseVolumeRequest
+	(*CloseVolumeResponse)(nil),         // 31: tidemark.v1.CloseVolumeResponse
+	(*ListVolumesRequest)(nil),          // 32: tidemark.v1.ListVolumesRequest
+	(*ListVolumesResponse)(nil),         // 33: tidemark.v1.ListVolumesResponse
+	(*WarmSnapshotRequest)(nil),         // 34: tidemark.v1.WarmSnapshotRequest
+	(*WarmSnapshotResponse)(nil),        // 35: tidemark.v1.WarmSnapshotResponse
+	(*GetAgentStatusRequest)(nil),       // 36: tidemark.v1.GetAgentStatusRequest
+	(*GetAgentStatusResponse)(nil),      // 37: tidemark.v1.GetAgentStatusResponse
+	(*AgentWait)(nil),                   // 38: tidemark.v1.AgentWait
+	nil,                                 // 39: tidemark.v1.Volume.FilesEntry
+	nil,                                 // 40: tidemark.v1.CreateVolumeRequest.FilesEntry
+	nil,                                 // 41: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	(*Terms)(nil),                       // 42: tidemark.v1.Terms
+	(*OpenedSandbox)(nil),               // 43: tidemark.v1.OpenedSandbox
+	(*Snapshot)(nil),                    // 44: tidemark.v1.Snapshot
+	(*Problem)(nil),                     // 45: tidemark.v1.Problem
+	(*InspectImageRequest)(nil),         // 46: tidemark.v1.InspectImageRequest
+	(*ImportImageRequest)(nil),          // 47: tidemark.v1.ImportImageRequest
+	(*InspectImageResponse)(nil),        // 48: tidemark.v1.InspectImageResponse
+	(*ImportImageResponse)(nil),         // 49: tidemark.v1.ImportImageResponse
 }
 var file_agent_proto_depIdxs = []int32{
-	35, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
-	38, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
-	39, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
+	39, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
+	42, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
+	43, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
 	0,  // 3: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	36, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
+	40, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
 	0,  // 5: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
 	0,  // 6: tidemark.v1.ExtendVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	25, // 7: tidemark.v1.AttachFirecrackerRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	37, // 8: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	25, // 9: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	23, // 10: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
-	24, // 11: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
-	40, // 12: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	11, // 13: tidemark.v1.CaptureVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
-	40, // 14: tidemark.v1.AwaitCaptureResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	11, // 15: tidemark.v1.ScheduleCheckpointsRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
-	11, // 16: tidemark.v1.SuspendVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
-	0,  // 17: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
-	41, // 18: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
-	34, // 19: tidemark.v1.GetAgentStatusResponse.waits:type_name -> tidemark.v1.AgentWait
-	1,  // 20: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
-	3,  // 21: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
-	5,  // 22: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
-	7,  // 23: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
-	9,  // 24: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
-	11, // 25: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
-	13, // 26: tidemark.v1.AgentService.CaptureVolume:input_type -> tidemark.v1.CaptureVolumeRequest
-	15, // 27: tidemark.v1.AgentService.AwaitCapture:input_type -> tidemark.v1.AwaitCaptureRequest
-	17, // 28: tidemark.v1.AgentService.ScheduleCheckpoints:input_type -> tidemark.v1.ScheduleCheckpointsRequest
-	19, // 29: tidemark.v1.AgentService.SuspendVolume:input_type -> tidemark.v1.SuspendVolumeRequest
-	26, // 30: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
-	30, // 31: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
-	42, // 32: tidemark.v1.AgentService.InspectImage:input_type -> tidemark.v1.InspectImageRequest
-	43, // 33: tidemark.v1.AgentService.ImportImage:input_type -> tidemark.v1.ImportImageRequest
-	28, // 34: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
-	21, // 35: tidemark.v1.AgentService.SetCordon:input_type -> tidemark.v1.SetCordonRequest
-	32, // 36: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
-	2,  // 37: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
-	4,  // 38: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
-	6,  // 39: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
-	8,  // 40: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
-	10, // 41: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
-	12, // 42: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
-	14, // 43: tidemark.v1.AgentService.CaptureVolume:output_type -> tidemark.v1.CaptureVolumeResponse
-	16, // 44: tidemark.v1.AgentService.AwaitCapture:output_type -> tidemark.v1.AwaitCaptureResponse
-	18, // 45: tidemark.v1.AgentService.ScheduleCheckpoints:output_type -> tidemark.v1.ScheduleCheckpointsResponse
-	20, // 46: tidemark.v1.AgentService.SuspendVolume:output_type -> tidemark.v1.SuspendVolumeResponse
-	27, // 47: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
-	31, // 48: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
-	44, // 49: tidemark.v1.AgentService.InspectImage:output_type -> tidemark.v1.InspectImageResponse
-	45, // 50: tidemark.v1.AgentService.ImportImage:output_type -> tidemark.v1.ImportImageResponse
-	29, // 51: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
-	22, // 52: tidemark.v1.AgentService.SetCordon:output_type -> tidemark.v1.SetCordonResponse
-	33, // 53: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
-	37, // [37:54] is the sub-list for method output_type
-	20, // [20:37] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	29, // 7: tidemark.v1.AttachFirecrackerRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	29, // 8: tidemark.v1.AttachVmRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	27, // 9: tidemark.v1.AttachVmRequest.qemu:type_name -> tidemark.v1.Qemu
+	41, // 10: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	29, // 11: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	27, // 12: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
+	28, // 13: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
+	44, // 14: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	15, // 15: tidemark.v1.CaptureVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
+	44, // 16: tidemark.v1.AwaitCaptureResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	15, // 17: tidemark.v1.ScheduleCheckpointsRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
+	15, // 18: tidemark.v1.SuspendVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
+	0,  // 19: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
+	45, // 20: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
+	38, // 21: tidemark.v1.GetAgentStatusResponse.waits:type_name -> tidemark.v1.AgentWait
+	1,  // 22: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
+	3,  // 23: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
+	5,  // 24: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
+	7,  // 25: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
+	9,  // 26: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
+	11, // 27: tidemark.v1.AgentService.AttachVm:input_type -> tidemark.v1.AttachVmRequest
+	13, // 28: tidemark.v1.AgentService.SetVmPaused:input_type -> tidemark.v1.SetVmPausedRequest
+	15, // 29: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
+	17, // 30: tidemark.v1.AgentService.CaptureVolume:input_type -> tidemark.v1.CaptureVolumeRequest
+	19, // 31: tidemark.v1.AgentService.AwaitCapture:input_type -> tidemark.v1.AwaitCaptureRequest
+	21, // 32: tidemark.v1.AgentService.ScheduleCheckpoints:input_type -> tidemark.v1.ScheduleCheckpointsRequest
+	23, // 33: tidemark.v1.AgentService.SuspendVolume:input_type -> tidemark.v1.SuspendVolumeRequest
+	30, // 34: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
+	34, // 35: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
+	46, // 36: tidemark.v1.AgentService.InspectImage:input_type -> tidemark.v1.InspectImageRequest
+	47, // 37: tidemark.v1.AgentService.ImportImage:input_type -> tidemark.v1.ImportImageRequest
+	32, // 38: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
+	25, // 39: tidemark.v1.AgentService.SetCordon:input_type -> tidemark.v1.SetCordonRequest
+	36, // 40: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
+	2,  // 41: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
+	4,  // 42: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
+	6,  // 43: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
+	8,  // 44: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
+	10, // 45: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
+	12, // 46: tidemark.v1.AgentService.AttachVm:output_type -> tidemark.v1.AttachVmResponse
+	14, // 47: tidemark.v1.AgentService.SetVmPaused:output_type -> tidemark.v1.SetVmPausedResponse
+	16, // 48: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
+	18, // 49: tidemark.v1.AgentService.CaptureVolume:output_type -> tidemark.v1.CaptureVolumeResponse
+	20, // 50: tidemark.v1.AgentService.AwaitCapture:output_type -> tidemark.v1.AwaitCaptureResponse
+	22, // 51: tidemark.v1.AgentService.ScheduleCheckpoints:output_type -> tidemark.v1.ScheduleCheckpointsResponse
+	24, // 52: tidemark.v1.AgentService.SuspendVolume:output_type -> tidemark.v1.SuspendVolumeResponse
+	31, // 53: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
+	35, // 54: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
+	48, // 55: tidemark.v1.AgentService.InspectImage:output_type -> tidemark.v1.InspectImageResponse
+	49, // 56: tidemark.v1.AgentService.ImportImage:output_type -> tidemark.v1.ImportImageResponse
+	33, // 57: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
+	26, // 58: tidemark.v1.AgentService.SetCordon:output_type -> tidemark.v1.SetCordonResponse
+	37, // 59: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
+	41, // [41:60] is the sub-list for method output_type
+	22, // [22:41] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -2736,18 +2994,22 @@ func file_agent_proto_init() {
 	file_agent_proto_msgTypes[1].OneofWrappers = []any{}
 	file_agent_proto_msgTypes[3].OneofWrappers = []any{}
 	file_agent_proto_msgTypes[11].OneofWrappers = []any{
+		(*AttachVmRequest_Firecracker)(nil),
+		(*AttachVmRequest_Qemu)(nil),
+	}
+	file_agent_proto_msgTypes[15].OneofWrappers = []any{
 		(*CheckpointVolumeRequest_Firecracker)(nil),
 		(*CheckpointVolumeRequest_Qemu)(nil),
 		(*CheckpointVolumeRequest_NoVm)(nil),
 	}
-	file_agent_proto_msgTypes[30].OneofWrappers = []any{}
+	file_agent_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [A sandbox is a row](sandboxes.md)
 - [What a scheduler needs](a-schedulers-calls.md)
 - [The agent's receipts](receipts.md)
+- [The VM's record](the-vms-record.md)
 - [Flushed writes](flushed-writes.md)
 - [A snapshot's age, and what a squash owes to a deletion](snapshot-ages.md)
 - [Only a descendant displaces](descent.md): marks replace the inference of which snapshot is newer.

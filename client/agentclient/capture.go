@@ -14,6 +14,7 @@ import (
 func (c *Client) CaptureVolume(ctx context.Context, req *api.CaptureVolumeRequest) (*api.CaptureVolumeResponse, error) {
 	req = proto.CloneOf(req)
 	if req.Checkpoint != nil {
+		req.Checkpoint.IdIsLookedUp = req.Checkpoint.Id == 0 && req.Checkpoint.Token != "" // as in CheckpointVolume
 		req.Checkpoint.Token = cmp.Or(req.Checkpoint.Token, rand.Text())
 	}
 	if err := c.identifyIn(ctx, req.Checkpoint); err != nil {

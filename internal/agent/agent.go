@@ -27,6 +27,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/life"
 	"github.com/tidemark/tidemark/internal/agent/resume"
 	"github.com/tidemark/tidemark/internal/agent/supervisor"
+	"github.com/tidemark/tidemark/internal/agent/vm"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
@@ -98,6 +99,7 @@ type Options struct {
 // An agent is the state of one server.
 type agent struct {
 	Options
+	vms       *vm.Records
 	began     time.Time // after the last server has ended, and before this one takes a call
 	health    health.Registry
 	locks     keyedLocks
@@ -266,13 +268,17 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 		UnusedMount: supervisor.UnusedMount(a.State), Handles: handles, Notes: a.notes, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
 		PassesFlushes: a.passesFlushes,
 	})
+	a.vms = &vm.Records{Dir: filepath.Join(a.State, "vms"), FS: a.fs, Volumes: a.manager.Volumes}
+	err = a.adoptVMs(ctx)
+	if err != nil {
+		return fmt.Errorf("cannot read the records of the VMs; repair the state directory: %w", err)
+	}
 	for _, image := range a.manager.Images() {
 		a.prefetcher.Adopt(image)
 	}
 	for _, v := range a.manager.Volumes() {
 		a.prefetcher.WatchDisks(v)
-		v.NoteRefusal()     // the last server may have refused a write
-		v.NoteLeaving(true) // or taken a last checkpoint
+		v.NoteRefusal() // the last server may have refused a write
 	}
 	err = a.fs.BeginServing(resends)
 	if err != nil {

@@ -248,6 +248,7 @@ func TestAVolumeThatHasSpentItsBudgetCanBeCheckpointed(t *testing.T) {
 				clear(content["memory"])
 			case "Firecracker":
 				f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+				h.attach("vm", f)
 				w.mapMemory(h.Path("vm", "memory"))
 				f.run(1, 2)
 				snapshot = h.volume("checkpoint", "vm", "--firecracker", f.socket)
@@ -304,6 +305,7 @@ func TestAGuestCannotSpendTheReserve(t *testing.T) {
 	w.check(errors.Join(os.WriteFile(sparse, nil, 0o600), os.Truncate(sparse, size)))
 	w.punchUntilRefused(sparse, size)
 	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+	h.attach("vm", f)
 	w.mapMemory(h.Path("vm", "memory"))
 	f.run(1, 2)
 	saving := make(chan struct{})

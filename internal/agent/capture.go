@@ -49,6 +49,9 @@ func (a *agent) CaptureVolume(ctx context.Context, capture *api.CaptureVolumeReq
 	if isRepeat, err := v.PrepareCapture(ctx, options); isRepeat || err != nil {
 		return reply, err
 	}
+	if err := a.checkTokensVolume(v, req, options.Token); err != nil {
+		return nil, err
+	}
 	c, err := a.take(ctx, v, req, &options)
 	if err != nil {
 		return nil, err

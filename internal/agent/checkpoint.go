@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/internal/agent/pipeline"
+	"github.com/tidemark/tidemark/internal/agent/vm"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
@@ -57,10 +58,8 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		a.resumeAfterNoSpace(ctx, v, req)
 		return &api.CheckpointVolumeResponse{Snapshot: earlier}, nil
 	}
-	if req.Id == 0 || req.IdIsLookedUp {
-		if err := a.manager.CheckTokenIsNoEarlierVolumes(v, req.Token); err != nil {
-			return nil, err
-		}
+	if err := a.checkTokensVolume(v, req, req.Token); err != nil {
+		return nil, err
 	}
 	if err := a.checkLife(); err != nil {
 		return nil, err
@@ -120,6 +119,14 @@ func (a *agent) afterPublish(ctx context.Context, c captured, req *api.Checkpoin
 	if err := a.dropVM(ctx, v, *c.leftOut); err != nil {
 		a.Log.Warn("the volume keeps a saved VM that its last checkpoint has left out", "volume", v.Name(), "error", err)
 	}
+}
+
+// checkTokensVolume refuses a request that may be for an earlier volume of v's name. The token is as its receipt has it.
+func (a *agent) checkTokensVolume(v *volume.Volume, req *api.CheckpointVolumeRequest, token string) error {
+	if namesItsVolume := req.Id != 0 && !req.IdIsLookedUp; namesItsVolume {
+		return nil
+	}
+	return a.manager.CheckTokenIsNoEarlierVolumes(v, token)
 }
 
 func optionsOf(req *api.CheckpointVolumeRequest) volume.PublishOptions {
@@ -191,7 +198,11 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 		return captured{}, err
 	}
 	defer unlock()
-	defer v.NoteLeaving(req.Last) // only by then have all of the VM's writes had their answers
+	// A VM may leave as soon as its last capture has begun. It stays only once another has ended.
+	if err := a.vms.Update(v, func(r *vm.Record) { r.Leaving = r.Leaving || req.Last }); err != nil {
+		return captured{}, err
+	}
+	defer a.noteCaptured(v, req.Last)
 	done := v.UseReserve(capturedFiles(v)...)
 	defer done()
 	if v.IsRecovered() {

@@ -135,21 +135,23 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 		a.notes.Forget(v)
 		a.trackers.Forget(v)
 		a.firecrackers().Forget(v)
-		err = errors.Join(a.endSchedule(v), os.RemoveAll(a.qemuDir(v)), os.RemoveAll(a.pausePath(v)))
+		err = errors.Join(a.endSchedule(v), os.RemoveAll(a.qemuDir(v)), a.vms.Forget(v))
 	}
 	return err
 }
 
-// removeLeftovers removes the schedules of volumes that have ended without removeVolume, as in a reboot.
+// removeLeftovers removes the schedules and the VMs' records of volumes that have ended without removeVolume, as in a reboot.
 func (a *agent) removeLeftovers() {
 	isOpen := map[string]bool{}
 	for _, v := range a.manager.Volumes() {
 		isOpen[fmt.Sprint(v.ID())] = true
 	}
-	entries, _ := os.ReadDir(a.schedulesDir())
-	for _, entry := range entries {
-		if !isOpen[entry.Name()] {
-			_ = os.Remove(filepath.Join(a.schedulesDir(), entry.Name())) // the next server tries again
+	for _, dir := range []string{a.schedulesDir(), a.vms.Dir} {
+		entries, _ := os.ReadDir(dir)
+		for _, entry := range entries {
+			if !isOpen[entry.Name()] {
+				_ = os.Remove(filepath.Join(dir, entry.Name())) // the next server tries again
+			}
 		}
 	}
 }

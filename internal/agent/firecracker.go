@@ -15,7 +15,7 @@ import (
 func (a *agent) firecrackers() firecracker.Capturer {
 	return firecracker.Capturer{
 		Dir: filepath.Join(a.State, "firecracker"), FS: a.fs, Log: a.Log, Files: a.filesOf, Lock: a.locks.lock,
-		Trackers: &a.trackers, Allowance: a.captures, NeedsFullCapture: a.needsFullCapture, CheckVMM: a.checkVMM,
+		Trackers: &a.trackers, Allowance: a.captures, NeedsFullCapture: a.needsFullCapture, VMs: a.vms,
 		Suspending: func(v *volume.Volume) *firecracker.Control { return suspending[*firecracker.Control](a, v) },
 	}
 }
@@ -75,8 +75,12 @@ func (a *agent) resumeFirecrackers(ctx context.Context) {
 
 // passesFlushes is volumefs.Options.PassesFlushes. It can ask only a Firecracker that is attached, or that a checkpoint has named.
 func (a *agent) passesFlushes(ctx context.Context, v *volume.Volume, pid int) (bool, error) {
-	_, attached := a.firecrackers().Attached(v)
-	socket := cmp.Or(attached.GetSocket(), a.fs.NotedSocket(v, pid))
+	var socket string
+	if attached := a.vms.Of(v).VMM; attached.Process.PID == pid {
+		socket = attached.Socket.Firecracker
+	} else if saved, itsSocket := a.fs.LastSocket(v); saved == pid {
+		socket = itsSocket
+	}
 	if socket == "" {
 		return false, fmt.Errorf("the socket of process %d is unknown", pid)
 	}

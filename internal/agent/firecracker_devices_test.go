@@ -14,6 +14,7 @@ func TestAFirecrackerThatOnlyMapsItsPersistentMemoryIsSaved(t *testing.T) {
 	h := w.startHost()
 	h.create("vm", map[string]int64{"memory": mib, "mapped-pmem": page})
 	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	h.attach("vm", f)
 	f.run(1)
 	attach := func(path string) []byte {
 		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
@@ -38,6 +39,7 @@ func TestAFirecrackerThatWasLoadedButNotResumedIsSavedWhilePacketsArrive(t *test
 	h := w.startHost()
 	h.open("vm", w.push(files{"memory": noise(mib)}))
 	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	h.attach("vm", f)
 	f.run(1)
 	f.change(func() {
 		f.state = "Paused"
@@ -54,6 +56,7 @@ func TestWhatFirecrackersDevicesWriteWhileTheyAreSavedIsInTheSnapshot(t *testing
 	h := w.startHost()
 	h.open("vm", w.push(files{"memory": noise(mib)}))
 	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	h.attach("vm", f)
 	f.change(func() { f.hasVsock = true })
 	for round := range 2 {
 		f.run(round, 10+round)
@@ -69,6 +72,7 @@ func TestUnpluggedMemoryIsZerosInTheSnapshot(t *testing.T) {
 	memory := noise(mib)
 	h.open("vm", w.push(files{"memory": memory}))
 	f := w.startFirecracker(filepath.Dir(h.State), memory)
+	h.attach("vm", f)
 	f.run(1)
 	f.change(func() {
 		f.unplugged = 100
@@ -89,6 +93,7 @@ func TestMemoryThatIsPluggedInAgainIsSavedAsTheVMSeesIt(t *testing.T) {
 		h.open(name, w.push(files{"memory": memory}))
 		dir, err := os.MkdirTemp(filepath.Dir(h.State), "fc")
 		w.check(err)
+		h.writeTo(name)
 		f := w.loadFirecracker(dir, h.Path(name, "memory"))
 		f.run(1)
 		f.change(func() { f.unplugged = 100 })
@@ -105,6 +110,7 @@ func TestAMemoryFileThatIsTooSmallIsExplained(t *testing.T) {
 	h := w.startHost()
 	h.create("vm", map[string]int64{"memory": mib})
 	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, 3*mib))
+	h.attach("vm", f)
 	h.wantRefusal(1, "the VM has 3 MiB of memory", "checkpoint", "vm", "--firecracker", f.socket)
 }
 
@@ -113,6 +119,7 @@ func TestARunningVMIsSavedRightlyAfterACheckpointWithoutIt(t *testing.T) {
 	h := w.startHost()
 	h.open("vm", w.push(files{"memory": noise(mib)}))
 	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	h.attach("vm", f)
 	for round := range 3 {
 		f.run(round, 10+round, 20+round)
 		w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})

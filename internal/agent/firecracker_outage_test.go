@@ -15,6 +15,7 @@ func TestAFirecrackerCanBeSavedAfterACheckpointDuringAnOutage(t *testing.T) {
 	h := w.startHost("--fill-rate", "0")
 	h.open("vm", w.push(content))
 	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+	h.attach("vm", f)
 	w.refusing.Store(true)
 	guest, disk := h.beginReads("vm")
 	w.eventually("the guest waits for the store", func() bool { return w.refused.Load() > 0 })
@@ -44,6 +45,7 @@ func TestAFirecrackerCanBeSavedAfterAFaultThatMetItsPause(t *testing.T) {
 	h := w.startHost("--fill-rate", "0")
 	h.open("vm", w.push(content))
 	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+	h.attach("vm", f)
 	w.refusing.Store(true)
 	f.change(func() {
 		f.beforePause = func() { // the guest touches an uncached page just now

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"path/filepath"
 	"testing"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAFirecrackerWhoseProcessorsAnsweredLateIsNotSavedAgain(t *testing.T) {
@@ -13,6 +11,7 @@ func TestAFirecrackerWhoseProcessorsAnsweredLateIsNotSavedAgain(t *testing.T) {
 	h := w.startHost()
 	h.create("vm", map[string]int64{"memory": mib})
 	f := w.startFirecracker(filepath.Dir(h.State), noise(mib))
+	h.attach("vm", f)
 	f.change(func() { f.patchError = errors.New("no answer from the vCPUs") })
 	h.wantRefusal(1, "vCPUs", "checkpoint", "vm", "--firecracker", f.socket)
 	f.change(func() { f.patchError = nil })
@@ -26,14 +25,22 @@ func TestAFirecrackerWhoseProcessorsAnsweredLateIsNotSavedAgain(t *testing.T) {
 
 // The fake has no thread for its API, so it stands for a Firecracker that the agent cannot trace.
 func TestTheOwnersPauseDuringACaptureIsKept(t *testing.T) {
-	bug := knownbug.Open(t, "pause-during-a-capture")
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.create("vm", map[string]int64{"memory": mib})
 	f := w.startFirecracker(filepath.Dir(h.State), noise(mib))
-	f.change(func() { f.beforePause = func() { f.state = "Paused" } }) // the owner's request comes just before the agent's
+	h.attach("vm", f)
+	var pause *pending
+	f.change(func() {
+		f.duringCreate = func() {
+			pause = h.beginCommand("pause", "vm")
+			pause.endsWithin(moment)
+		}
+	})
 	h.volume("checkpoint", "vm", "--firecracker", f.socket)
+	f.change(func() { f.duringCreate = nil })
+	w.check(pause.await())
 	if f.isRunning() {
-		bug.Fatalf("the checkpoint has resumed a VM that its owner had paused")
+		t.Fatalf("the checkpoint has resumed a VM that its owner had paused")
 	}
 }

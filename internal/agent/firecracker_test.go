@@ -209,6 +209,7 @@ func TestFirecracker(t *testing.T) {
 	h := w.startHost()
 	h.open("vm", w.push(content))
 	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+	h.attach("vm", f)
 	checkpoint := func() {
 		t.Helper()
 		id := h.volume("checkpoint", "vm", "--firecracker", f.socket)
@@ -244,7 +245,7 @@ func TestFirecracker(t *testing.T) {
 	drive, err := os.Open(h.Path("vm", "disk"))
 	w.check(err)
 	defer drive.Close()
-	h.wantRefusal(1, "in another volume", "checkpoint", "other", "--firecracker", f.socket)
+	h.wantRefusal(1, "VMM of another volume", "checkpoint", "other", "--firecracker", f.socket)
 	if !f.isRunning() {
 		t.Fatal("the VM was left paused")
 	}
@@ -256,6 +257,7 @@ func TestFirecrackerRunsDuringTheUploadAndAfterAKill(t *testing.T) {
 	h.needResend()
 	h.create("vm", map[string]int64{"memory": mib})
 	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	h.attach("vm", f)
 	request := &api.CheckpointVolumeRequest{Name: "vm", Vmm: &api.CheckpointVolumeRequest_Firecracker{Firecracker: &api.Firecracker{Socket: f.socket}}}
 
 	// This caller does not come back, so only the next server can resume the VM.
@@ -318,6 +320,7 @@ func TestWhatAFailedCaptureLeavesIsNotPublishedAsItIs(t *testing.T) {
 	h := w.startHost()
 	h.open("vm", w.push(files{"memory": noise(mib), "state": noise(100)}))
 	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	h.attach("vm", f)
 	f.run(1, 2)
 	h.wantRefusal(1, "/missing/state", "checkpoint", "vm", "--firecracker", f.socket, "--firecracker-dir", "/missing")
 	h.KillServer()
@@ -424,6 +427,7 @@ func TestABootedFirecrackerGetsNoMemoryOfAnEarlierVM(t *testing.T) {
 		t.Helper()
 		dir, err := os.MkdirTemp(filepath.Dir(h.State), "fc")
 		w.check(err)
+		defer h.writeTo(volume).Close()
 		f := w.startFirecracker(dir, make([]byte, mib))
 		for range 2 {
 			f.run(pages...)
@@ -449,6 +453,7 @@ func TestAFirecrackerThatIsResumedDuringItsCaptureIsRefused(t *testing.T) {
 	h := w.startHost()
 	h.create("vm", map[string]int64{"memory": mib, "disk": mib, "log": 0})
 	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	h.attach("vm", f)
 	disk := make([]byte, mib)
 	f.run(1, 2)
 	f.change(func() { f.afterSync = func() { w.writeAt(h.Path("vm", "disk"), disk, noise(page), 0) } })
@@ -480,6 +485,7 @@ func TestAFirecrackerThatWasLoadedElsewhereIsSavedWhole(t *testing.T) {
 	h := w.startHost()
 	h.create("vm", map[string]int64{"memory": mib})
 	f := w.startFirecracker(filepath.Dir(h.State), noise(mib))
+	h.attach("vm", f)
 	f.run(1, 2, 3)
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
 }
@@ -490,6 +496,7 @@ func TestAFirecrackerGetsNoMemoryThatAnotherProcessWrote(t *testing.T) {
 	h := w.startHost()
 	h.open("vm", w.push(files{"memory": noise(mib)}))
 	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	h.attach("vm", f)
 	checkpoint := func() {
 		t.Helper()
 		f.run(1, 2, 3)
@@ -515,6 +522,7 @@ func TestAFirecrackerGetsNoMemoryThatIsWrittenDuringItsCapture(t *testing.T) {
 			h := w.startHost()
 			h.open("vm", w.push(files{"memory": noise(mib)}))
 			f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+			h.attach("vm", f)
 			f.run(1, 2, 3)
 			f.change(func() { set(f, h.intrudeOnMemory) })
 			h.wantRefusal(1, "memory", "checkpoint", "vm", "--firecracker", f.socket)
@@ -533,6 +541,7 @@ func TestAnIdleFirecrackerGetsNoMemoryThatIsWrittenDuringItsCapture(t *testing.T
 	h := w.startHost()
 	h.open("vm", w.push(files{"memory": noise(mib)}))
 	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	h.attach("vm", f)
 	f.run(1, 2, 3)
 	h.volume("checkpoint", "vm", "--firecracker", f.socket)
 	f.change(func() { f.duringCreate = h.intrudeOnMemory })
@@ -555,6 +564,7 @@ func TestAFirecrackerWithADriveOutsideItsVolumeIsRefused(t *testing.T) {
 	h := w.startHost()
 	h.create("vm", map[string]int64{"memory": mib, "root-drive": mib})
 	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	h.attach("vm", f)
 	outside := filepath.Join(t.TempDir(), "scratch-drive")
 	for _, path := range []string{h.Path("vm", "root-drive"), outside} {
 		drive, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
@@ -583,6 +593,7 @@ func TestAFirecrackerWhoseDrivesCannotBeCheckedIsRefused(t *testing.T) {
 	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
 	f.run(1, 2)
 	h.create("vm", map[string]int64{"memory": mib})
+	h.attach("vm", f)
 	f.change(func() { f.config = "" })
 	h.wantRefusal(1, "/vm/config", "checkpoint", "vm", "--firecracker", f.socket)
 
@@ -607,6 +618,7 @@ func TestALinkOutOfTheVolumeDoesNotPassForAnotherOpenFile(t *testing.T) {
 	h := w.startHost()
 	h.create("vm", map[string]int64{"memory": mib, "vmm-log": 0})
 	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	h.attach("vm", f)
 	f.run(1, 2)
 	dir := t.TempDir()
 	for _, path := range []string{h.Path("vm", "vmm-log"), dir + "/scratch-drive"} {
@@ -649,6 +661,7 @@ func TestAFirecrackerThatIsSavedInTwoVolumesIsWholeInBoth(t *testing.T) {
 	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("one", "memory"))
 	checkpoint := func(volume string, pages ...int) {
 		t.Helper()
+		defer h.writeTo(volume).Close()
 		f.run(pages...)
 		w.wantSnapshot(h.volume("checkpoint", volume, "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
 	}
@@ -679,6 +692,7 @@ func TestAFirecrackerThatWasSnapshottedElsewhereIsSavedWhole(t *testing.T) {
 		dir, err := os.MkdirTemp(filepath.Dir(h.State), "fc")
 		w.check(err)
 		h.open(name, w.push(files{"memory": noise(mib)}))
+		h.writeTo(name)
 		var f *fakeFirecracker
 		if name == "booted" {
 			f = w.startFirecracker(dir, make([]byte, mib))
@@ -709,6 +723,7 @@ func TestAFirecrackerWhoseDiffLacksAPageIsRefused(t *testing.T) {
 	h := w.startHost()
 	h.open("vm", w.push(files{"memory": noise(mib)}))
 	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	h.attach("vm", f)
 	for _, number := range []int{2, 100} {
 		f.run(1, 2)
 		f.change(func() { f.duringCreate = nil })
@@ -728,6 +743,7 @@ func TestAFirecrackerIsNotPausedToWaitForTheStore(t *testing.T) {
 	h := w.startHost()
 	h.openUnread("vm", w.push(content))
 	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+	h.attach("vm", f)
 	w.mapMemory(h.Path("vm", "memory"))
 	w.writeAt(h.Path("vm", "memory.diff"), make([]byte, mib), noise(page), 0)
 	f.run(1, 2)
@@ -747,6 +763,7 @@ func TestAFirecrackerIsNotKeptPausedByAPageThatNoDiffHas(t *testing.T) {
 	h := w.startHost()
 	h.open("vm", w.push(content))
 	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	h.attach("vm", f)
 	w.refusing.Store(true)
 	h.KillServer()
 	w.check(os.RemoveAll(filepath.Join(h.State, "cache")))

@@ -72,6 +72,7 @@ func TestACaptureHasTheStoresOfASharedMapping(t *testing.T) {
 	h.startQEMU("qemu")
 	h.create("fc", map[string]int64{"memory": mib, "disk": mib})
 	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	h.attach("fc", f)
 	for _, args := range [][]string{{"qemu"}, {"fc", "--firecracker", f.socket}} {
 		stored := noise(mib)
 		copy(w.mapShared(h.Path(args[0], "disk")), stored)

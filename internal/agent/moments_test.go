@@ -240,8 +240,10 @@ func TestQEMUGetsNoMemoryThatAnotherProcessWrote(t *testing.T) {
 	h := w.startHost()
 	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
 	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, qemuMemory))
+	drive := h.writeTo("vm")
 	f.run(1000, 1001, 1002)
 	h.volume("checkpoint", "vm", "--firecracker", f.socket)
+	w.check(drive.Close())
 	h.volume("checkpoint", "vm", "--no-vm")
 	q := h.startQEMU("vm")
 	wantItsMemory := func() {

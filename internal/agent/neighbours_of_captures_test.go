@@ -9,8 +9,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAGuestWaitsForTheRoomThatACaptureHasTaken(t *testing.T) {
@@ -22,6 +20,7 @@ func TestAGuestWaitsForTheRoomThatACaptureHasTaken(t *testing.T) {
 			h.create("neighbour", map[string]int64{"disk": 16 * mib})
 			h.create("vm", map[string]int64{"memory": int64(size)})
 			f := h.startBusyFirecracker(noise(size))
+			h.attach("vm", f)
 			hasBegun, resume := w.stallNextUpload()
 			checkpoint := h.beginCommand("checkpoint", "vm", "--firecracker", f.socket)
 			w.eventually("the upload has begun", hasBegun)
@@ -50,6 +49,7 @@ func TestWritesThatWaitForACaptureLeaveItRoomToGoOn(t *testing.T) {
 	h.create("neighbour", disks)
 	h.create("vm", map[string]int64{"memory": 36 * mib})
 	f := h.startBusyFirecracker(noise(36 * mib))
+	h.attach("vm", f)
 	hasBegun, resume := w.stallNextUpload()
 	checkpoint := h.beginCommand("checkpoint", "vm", "--firecracker", f.socket)
 	w.eventually("the offload has begun", hasBegun)
@@ -157,13 +157,10 @@ func TestAnotherProcesssRefusedWriteResumesNoQEMUAfterItsLast(t *testing.T) {
 }
 
 func TestAnotherVolumesCheckpointResumesAQEMUThatStoppedUnderTheLastServer(t *testing.T) {
-	bug := knownbug.Open(t, "stopped-qemu-outlasts-its-server")
 	h, q := stopQEMUBesideAnotherVolume(t)
 	h.KillServer()
 	h.w.check(h.beginCheckpoint("other").await())
 	if !q.isResumedSoon() {
-		bug.Errorf("the VM stays stopped, although there is room")
-		h.w.check(h.beginCheckpoint("vm").await())
-		q.awaitRunning()
+		t.Error("the VM stays stopped, although there is room")
 	}
 }

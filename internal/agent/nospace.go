@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vm"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -25,9 +27,7 @@ func (a *agent) resumeAfterNoSpace(ctx context.Context, saved *volume.Volume, re
 // resumeIfRefused is for a volume that may have refused a write. Its QEMU may then have stopped, and would never try
 // that write again by itself. The socket may be empty. isOwn says that the checkpoint was of this volume.
 func (a *agent) resumeIfRefused(ctx context.Context, v *volume.Volume, socket string, isOwn bool) {
-	if socket == "" && a.hasHadQEMU(v) {
-		socket = a.qemuSocket(v)
-	}
+	socket = cmp.Or(socket, a.vms.Of(v).VMM.Socket.QMP)
 	if socket == "" || !v.TakeRefusal() {
 		return
 	}
@@ -38,7 +38,7 @@ func (a *agent) resumeIfRefused(ctx context.Context, v *volume.Volume, socket st
 		_ = a.resumeStoppedQEMU(ctx, v, socket, isOwn)
 		clock.Sleep(ctx, time.Second)
 		// By now, the volume may have had another checkpoint, which was its last.
-		if err := a.resumeStoppedQEMU(ctx, v, socket, false); err != nil && !isGone(err) {
+		if err := a.resumeStoppedQEMU(ctx, v, socket, false); err != nil && !vmm.IsGone(err) {
 			v.NoteRefusal()
 			a.Log.Error("cannot resume a VM that may have stopped for lack of room; the next checkpoint tries again", "volume", v.Name(), "error", err)
 		}
@@ -51,23 +51,29 @@ func (a *agent) resumeStoppedQEMU(ctx context.Context, v *volume.Volume, socket 
 		return err
 	}
 	defer unlock()
-	if _, isSuspending := a.suspensions.Load(v); isSuspending || !isOwn && mayBeLeaving(ctx, v, socket) {
+	record := a.vms.Of(v)
+	_, isSuspending := a.suspensions.Load(v)
+	mayBeLeaving := !isOwn && record.Leaving && !hasRunSinceCapture(ctx, v, socket)
+	if isSuspending || record.OwnerPaused || mayBeLeaving {
 		v.NoteRefusal() // the VM may stay after all
 		return nil
 	}
 	return vmm.ResumeAfterNoSpace(ctx, socket, a.qemuCheck(v, socket))
 }
 
-// mayBeLeaving reports whether the QEMU at a socket may have stood still since its last checkpoint, and so must not be resumed.
-// A QEMU that has since been refused a write has run. The caller must hold lockCapture.
-func mayBeLeaving(ctx context.Context, v *volume.Volume, socket string) bool {
-	if !v.MayBeLeaving() {
-		return false
-	}
+// hasRunSinceCapture reports whether the QEMU at a socket has been refused a write since the volume's latest capture.
+// The caller must hold lockCapture.
+func hasRunSinceCapture(ctx context.Context, v *volume.Volume, socket string) bool {
 	writer := v.RefusedWriter()
 	if writer == 0 {
-		return true
+		return false
 	}
 	qemu, err := vmm.Listener(ctx, socket)
-	return err != nil || qemu != writer
+	return err == nil && qemu == writer
+}
+
+// noteCaptured is called when a capture ends, since only by then have all of the VM's writes had their answers.
+func (a *agent) noteCaptured(v *volume.Volume, wasLast bool) {
+	v.NoteRefusedWriter(0)
+	_ = a.vms.Update(v, func(r *vm.Record) { r.Leaving = wasLast }) // Otherwise only its own checkpoints resume it.
 }

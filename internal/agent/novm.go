@@ -98,7 +98,7 @@ func vmMemoryOf(v *volume.Volume) string {
 
 // mayHaveUnknownState reports whether a volume may have a VM's state under another name than the usual one.
 func (a *agent) mayHaveUnknownState(v *volume.Volume, names []string) bool {
-	if slices.Contains(names, vmm.StateFile) || a.hasHadQEMU(v) {
+	if slices.Contains(names, vmm.StateFile) || a.vms.Of(v).VMM.Socket.QMP != "" {
 		return false
 	}
 	isKnownToHaveNone := v.File(noVMFile) != nil && a.fs.MemoryWriter(v) != volumefs.UnknownWriter

@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAToolThatReadsAVMsStateDoesNotHideItsFirecracker(t *testing.T) {
@@ -166,30 +164,25 @@ func TestAnUnattachedVMThatOnlyReadsAnotherVolumeIsNotTakenForAVolumesOwn(t *tes
 			h.create("sibling", map[string]int64{"memory": mib})
 			f := h.startUnattachedReader("root")
 			// A suspension asks the same check, but would kill the test if that failed.
-			h.wantRefusal(1, "start such a VM with `volume qemu` or `volume firecracker`", "checkpoint", "sibling", "--firecracker", f.socket)
+			h.wantRefusal(1, "tidemark volume attach", "checkpoint", "sibling", "--firecracker", f.socket)
 		})
 	}
 }
 
 func TestAnUnattachedFirecrackerWhoseOnlyDriveIsSharedIsSaved(t *testing.T) {
-	bug := knownbug.Open(t, "unattached-reader-is-not-saved")
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.open("root", w.push(files{"disk": noise(page)}))
 	h.create("vm", map[string]int64{"memory": mib})
 	f := h.startUnattachedReader("root")
-	output, err := w.tidemark(h.command("checkpoint", "vm", "--firecracker", f.socket)...)
-	if err != nil && strings.Contains(output, "may run in another volume") {
-		bug.Fatalf("its own socket was refused: %s", output)
-	}
-	w.check(err)
+	h.volume("attach", "vm", "--firecracker", f.socket)
+	output := h.volume("checkpoint", "vm", "--firecracker", f.socket)
 	if !bytes.Equal(w.savedMemory(output), f.memory) {
 		t.Fatal("the checkpoint has other memory than the VM")
 	}
 }
 
 func TestAnUnattachedVMWithNoDriveIsNotTakenForAVolumesOwn(t *testing.T) {
-	bug := knownbug.Open(t, "wrong-socket-of-an-unattached-vm")
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.create("vm", map[string]int64{"memory": mib})
@@ -198,7 +191,7 @@ func TestAnUnattachedVMWithNoDriveIsNotTakenForAVolumesOwn(t *testing.T) {
 	f.run(1)
 	output, err := w.tidemark(h.command("checkpoint", "sibling", "--firecracker", f.socket)...)
 	if err == nil {
-		bug.Fatalf("a VM that nothing ties to the volume was saved as its snapshot %s", output)
+		t.Fatalf("a VM that nothing ties to the volume was saved as its snapshot %s", output)
 	}
 	if !strings.Contains(output, "another volume") {
 		t.Fatalf("the checkpoint failed for another reason: %s", output)

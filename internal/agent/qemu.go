@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vm"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
@@ -38,8 +39,23 @@ func (a *agent) hasHadQEMU(v *volume.Volume) bool {
 
 func (a *agent) qemuSocket(v *volume.Volume) string { return filepath.Join(a.qemuDir(v), "qmp") }
 
-// isQEMURunning reports whether a QEMU listens on a volume's socket.
+func (a *agent) preparedQEMU(v *volume.Volume) vm.VMM {
+	return vm.VMM{Socket: vm.Socket{QMP: a.qemuSocket(v)}}
+}
+
+// qemuCheck returns Records.Check for the QEMU at a socket.
+func (a *agent) qemuCheck(v *volume.Volume, socket string) func(context.Context, int) error {
+	if socket == a.qemuSocket(v) {
+		return nil // whoever listens there is the volume's QEMU
+	}
+	return func(ctx context.Context, pid int) error { return a.vms.Check(ctx, v, pid) }
+}
+
+// isQEMURunning reports whether a volume's attached QEMU runs, or one listens on its socket.
 func (a *agent) isQEMURunning(v *volume.Volume) bool {
+	if attached := a.vms.Of(v).VMM; attached.Socket.QMP != "" && attached.Process.IsAlive() {
+		return true
+	}
 	conn, err := net.Dial("unix", a.qemuSocket(v))
 	if err != nil {
 		return errors.Is(err, unix.EAGAIN) // its queue of connections is full
@@ -88,12 +104,18 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 		saved, _ := vmm.Recorded(ctx, v) // only --force gets here with an unreadable one, which vouches for nothing
 		resp.HasGenerationId = saved != nil && saved.GenerationID
 	}
+	if other := a.vms.Of(v).VMM; other.Socket.Firecracker != "" && other.Process.IsAlive() {
+		return nil, api.Errorf(api.AlreadyExists, "a Firecracker is running on volume %s; for another VM, open another volume", req.Name)
+	}
 	if resp.State != "" && !a.hasHadQEMU(v) {
 		if err := a.fs.WatchState(v); err != nil {
 			return nil, err
 		}
 	}
-	return resp, os.MkdirAll(a.qemuDir(v), 0o700)
+	if err := os.MkdirAll(a.qemuDir(v), 0o700); err != nil {
+		return nil, err
+	}
+	return resp, a.vms.Begin(v, a.preparedQEMU(v))
 }
 
 // checkResumable is checkFit, and also refuses a volume whose saved VM is older than its disks.
@@ -147,8 +169,8 @@ func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.Ope
 
 // captureUnnamed takes the checkpoint for a request that does not name a VMM.
 func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (captured, error) {
-	if a.hasHadQEMU(v) {
-		return a.captureQEMU(ctx, v, a.qemuSocket(v), req.Last)
+	if socket := a.vms.Of(v).VMM.Socket.QMP; socket != "" {
+		return a.captureQEMU(ctx, v, socket, req.Last)
 	}
 	if v.File(vmm.DescriptionFile) != nil {
 		return captured{}, api.Errorf(api.InvalidArgument,

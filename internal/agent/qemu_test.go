@@ -278,6 +278,7 @@ func TestAResumeThatDoesNotFitIsRefused(t *testing.T) {
 
 	h.create("fc", map[string]int64{"memory": mib})
 	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	h.attach("fc", f)
 	f.run(1)
 	snapshot = h.volume("checkpoint", "fc", "--firecracker", f.socket)
 	_, err = h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "fork", Snapshot: snapshot, Vmm: "firecracker/1.16.0"})

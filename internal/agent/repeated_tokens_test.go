@@ -71,3 +71,13 @@ func TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain(t *testing.
 		t.Errorf("the first volume has made %s, the second %s, and its repeat %s", first.Snapshot.Id, second, repeat)
 	}
 }
+
+func TestACapturesTokenReachesNoLaterVolume(t *testing.T) {
+	h := newWorld(t, 1).startHost()
+	h.createWithWork("vm")
+	h.volume("wait", "vm", h.volume("capture", "vm", "--token", "turn-1"))
+	h.volume("close", "vm")
+	h.createWithWork("vm")
+	h.wantRefusal(2, "earlier volume", "capture", "vm", "--token", "turn-1")
+	h.volume("capture", "vm", "--token", "turn-1", "--id", fmt.Sprint(h.listed("vm").Id))
+}

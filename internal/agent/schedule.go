@@ -200,7 +200,8 @@ func (a *agent) saveOnSchedule(ctx context.Context, v *volume.Volume, req *api.C
 	req = proto.CloneOf(req)
 	if a.overlooksFirecracker(v, req) {
 		// The checkpoint of one that was not attached is refused, and so reported.
-		if _, where := a.firecrackers().Attached(v); where != nil {
+		if attached := a.vms.Of(v).VMM; attached.Socket.Firecracker != "" && attached.Process.IsAlive() {
+			where := &api.Firecracker{Socket: attached.Socket.Firecracker, Directory: attached.Directory}
 			req.Vmm = &api.CheckpointVolumeRequest_Firecracker{Firecracker: where}
 		}
 	} else if a.controlOf(v, req) == nil {

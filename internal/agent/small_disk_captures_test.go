@@ -33,6 +33,7 @@ func TestManySmallWritersLeaveRoomToCaptureAVM(t *testing.T) {
 	h := w.startHostOnSmallDisk(96 * mib)
 	h.create("vm", map[string]int64{"memory": size})
 	f := h.startBusyFirecracker(noise(size))
+	h.attach("vm", f)
 	for i := range 4 {
 		name := fmt.Sprint("writer", i)
 		h.create(name, nil)
@@ -49,6 +50,7 @@ func TestAVMWithMoreMemoryThanTheStateDiskIsSaved(t *testing.T) {
 	h := w.startHostOnSmallDisk(6 * mib)
 	h.create("vm", map[string]int64{"memory": size})
 	f := h.startBusyFirecracker(noise(size))
+	h.attach("vm", f)
 	err := h.beginCommand("checkpoint", "vm", "--firecracker", f.socket).await()
 	w.eventually("the VM runs", f.isRunning)
 	if err != nil {
@@ -66,6 +68,7 @@ func TestACaptureThatDoesNotFitLeavesOtherVolumesAWayToBeSaved(t *testing.T) {
 	h.create("vm", map[string]int64{"memory": size})
 	memory := noise(size)
 	f := h.startBusyFirecracker(memory)
+	h.attach("vm", f)
 	t.Log("the first checkpoint:", h.beginCommand("checkpoint", "vm", "--firecracker", f.socket).await())
 	w.eventually("the VM runs", f.isRunning)
 	other := h.beginCheckpoint("other")
@@ -89,6 +92,7 @@ func TestTwoVMsWhoseCapturesHaveFailedAreSavedInTurn(t *testing.T) {
 	sockets := map[string]string{}
 	for _, name := range []string{"a", "b"} {
 		h.create(name, map[string]int64{"memory": size})
+		h.writeTo(name)
 		sockets[name] = h.startBusyFirecracker(noise(size)).socket
 	}
 	save := func(name string) error {
@@ -114,6 +118,7 @@ func TestVMsThatOutgrowTheStateDiskAreSavedAtOnce(t *testing.T) {
 	var waits []func()
 	for _, name := range []string{"a", "b", "c"} {
 		h.create(name, map[string]int64{"memory": size})
+		drive := h.writeTo(name)
 		f := h.startBusyFirecracker(noise(size))
 		first := h.beginCommand("checkpoint", name, "--firecracker", f.socket)
 		waits = append(waits, func() {
@@ -121,6 +126,7 @@ func TestVMsThatOutgrowTheStateDiskAreSavedAtOnce(t *testing.T) {
 			f.run(1, 2, 3)
 			h.wantSaved(name, f, "--save-as", "default/"+name)
 			h.wantSaved(name, f)
+			w.check(drive.Close())
 			w.check(h.closeIfSaved(name))
 		})
 	}
@@ -138,7 +144,9 @@ func TestAGrantLetsAVMOutgrowTheStateDisk(t *testing.T) {
 	h.start()
 	_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(w.push(files{"memory": noise(16 * mib)}), "1")})
 	w.check(err)
-	h.wantSaved("vm", h.startBusyFirecracker(noise(16*mib)))
+	f := h.startBusyFirecracker(noise(16 * mib))
+	h.attach("vm", f)
+	h.wantSaved("vm", f)
 }
 
 func TestATrackedQEMUThatOutgrowsTheStateDiskIsSaved(t *testing.T) {
@@ -169,6 +177,7 @@ func (h host) failCaptureInOutage() (*fakeFirecracker, []byte) {
 	disk := noise(page)
 	w.check(os.WriteFile(h.Path("vm", "disk"), disk, 0o600))
 	f := h.startBusyFirecracker(noise(8 * mib))
+	h.attach("vm", f)
 	w.refusingUploads.Store(true)
 	defer w.refusingUploads.Store(false)
 	h.wantRefusal(1, "no space left", "checkpoint", "vm", "--firecracker", f.socket)
@@ -203,6 +212,8 @@ func saveBesideAnUpload(w *world, stall time.Duration) (took time.Duration, _ er
 	h := w.startHostOnSmallDisk(8 * mib)
 	h.create("first", map[string]int64{"memory": size})
 	h.create("second", map[string]int64{"memory": mib})
+	h.writeTo("first")
+	h.writeTo("second")
 	f, g := h.startBusyFirecracker(noise(size)), h.startBusyFirecracker(noise(mib))
 	hasBegun, resume := w.stallNextUpload()
 	first := h.beginCommand("checkpoint", "first", "--firecracker", f.socket)

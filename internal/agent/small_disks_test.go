@@ -161,6 +161,7 @@ func TestCapturedMemoryDoesNotSpendTheGuestsBudget(t *testing.T) {
 	h := w.startHostOnSmallDisk(180 * mib)
 	h.create("vm", map[string]int64{"memory": size, "disk": mib})
 	f := w.startFirecracker(filepath.Dir(h.State), noise(size))
+	h.attach("vm", f)
 	f.change(func() {
 		for number := range size / page {
 			f.dirty[number] = true

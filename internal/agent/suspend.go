@@ -92,7 +92,7 @@ func (a *agent) saveForGood(ctx context.Context, v *volume.Volume, req *api.Chec
 	defer a.releaseVM(ctx, v)
 	process, err := a.pauseVM(ctx, v, control, a.socketOf(v, req))
 	switch {
-	case marked != nil && isGone(err):
+	case marked != nil && vmm.IsGone(err):
 		return a.confirmOrSaveAgain(ctx, v, req, marked)
 	case errors.Is(err, vmm.ErrNotRunning):
 		if isUnstartedSandbox(v, req) && a.fs.IsStateUnread(v) { // its QEMU has failed to start

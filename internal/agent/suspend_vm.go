@@ -2,14 +2,9 @@ package agent
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -17,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/firecracker"
+	"github.com/tidemark/tidemark/internal/agent/vm"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -46,15 +42,12 @@ type vmControl interface {
 	Close()
 }
 
-// A vmmSocket says where a VMM listens. At most one field is set.
-type vmmSocket struct{ Firecracker, QMP string }
-
 // socketOf returns the socket of the VMM that a checkpoint would capture.
-func (a *agent) socketOf(v *volume.Volume, req *api.CheckpointVolumeRequest) vmmSocket {
-	if req.Vmm == nil && a.hasHadQEMU(v) {
-		return vmmSocket{QMP: a.qemuSocket(v)}
+func (a *agent) socketOf(v *volume.Volume, req *api.CheckpointVolumeRequest) vm.Socket {
+	if req.Vmm == nil {
+		return vm.Socket{QMP: a.vms.Of(v).VMM.Socket.QMP}
 	}
-	return vmmSocket{Firecracker: req.GetFirecracker().GetSocket(), QMP: req.GetQemu().GetSocket()}
+	return vm.Socket{Firecracker: req.GetFirecracker().GetSocket(), QMP: req.GetQemu().GetSocket()}
 }
 
 // controlOf returns the VMM that a checkpoint would capture, or nil.
@@ -62,7 +55,7 @@ func (a *agent) controlOf(v *volume.Volume, req *api.CheckpointVolumeRequest) vm
 	return a.controlAt(v, a.socketOf(v, req))
 }
 
-func (a *agent) controlAt(v *volume.Volume, socket vmmSocket) vmControl {
+func (a *agent) controlAt(v *volume.Volume, socket vm.Socket) vmControl {
 	switch {
 	case socket.Firecracker != "":
 		return &firecracker.Control{Capturer: a.firecrackers(), Volume: v, Socket: socket.Firecracker}
@@ -79,34 +72,8 @@ func suspending[Control vmControl](a *agent, v *volume.Volume) Control {
 	return control
 }
 
-// A suspensionPause is a note that a suspension, and not the owner, has paused a VM. It needs no sync, because
-// no VM outlives the machine.
-type suspensionPause struct {
-	Process vmm.Process
-	Socket  vmmSocket
-}
-
-func (a *agent) pausePath(v *volume.Volume) string {
-	return filepath.Join(a.State, "suspending", fmt.Sprint(v.ID()))
-}
-
-func (a *agent) notePause(v *volume.Volume, pause suspensionPause) error {
-	text, _ := json.Marshal(pause) // it has only plain values
-	return errors.Join(os.MkdirAll(filepath.Dir(a.pausePath(v)), 0o700), os.WriteFile(a.pausePath(v), text, 0o600))
-}
-
-// notedPause returns the zero value if no suspension has the volume's VM paused.
-func (a *agent) notedPause(v *volume.Volume) (pause suspensionPause, _ error) {
-	text, err := os.ReadFile(a.pausePath(v))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return pause, err
-	}
-	_ = json.Unmarshal(text, &pause) // a server that died while it wrote the note had not paused the VM
-	return pause, nil
-}
-
 // pauseVM waits for any capture, because that would undo the pause when it ends. Whatever the outcome, releaseVM must follow.
-func (a *agent) pauseVM(ctx context.Context, v *volume.Volume, control vmControl, socket vmmSocket) (*os.Process, error) {
+func (a *agent) pauseVM(ctx context.Context, v *volume.Volume, control vmControl, socket vm.Socket) (*os.Process, error) {
 	unlock, err := a.lockCapture(ctx, v)
 	if err != nil {
 		return nil, err
@@ -134,7 +101,7 @@ func (a *agent) pauseVM(ctx context.Context, v *volume.Volume, control vmControl
 	if err != nil {
 		return nil, err
 	}
-	if err := a.notePause(v, suspensionPause{identity, socket}); err != nil {
+	if err := a.vms.Update(v, func(r *vm.Record) { r.Suspending, r.OwnerPaused = vm.VMM{Process: identity, Socket: socket}, false }); err != nil {
 		return nil, err
 	}
 	return process, control.Pause(ctx)
@@ -156,10 +123,7 @@ func (a *agent) endPause(ctx context.Context, v *volume.Volume) error {
 	if control, found := a.suspensions.LoadAndDelete(v); found {
 		control.(vmControl).Close()
 	}
-	pause, err := a.notedPause(v)
-	if err != nil {
-		return err
-	}
+	pause := a.vms.Of(v).Suspending
 	var stillMarked error
 	if pause.Process.IsAlive() {
 		// A VMM that was killed may take seconds to exit. It does not answer, so its mark stays.
@@ -168,13 +132,15 @@ func (a *agent) endPause(ctx context.Context, v *volume.Volume) error {
 			return errors.Join(stillMarked, err)
 		}
 	}
-	return errors.Join(stillMarked, os.RemoveAll(a.pausePath(v)))
+	return errors.Join(stillMarked, a.vms.Update(v, endSuspending))
 }
+
+func endSuspending(r *vm.Record) { r.Suspending = vm.VMM{} }
 
 // releaseAbandonedVMs lets the VMs run on whose suspensions the last server began, unless those are repeated soon.
 func (a *agent) releaseAbandonedVMs(ctx context.Context) {
 	for _, v := range a.manager.Volumes() {
-		if _, err := os.Stat(a.pausePath(v)); errors.Is(err, fs.ErrNotExist) {
+		if a.vms.Of(v).Suspending == (vm.VMM{}) {
 			continue
 		}
 		go func() {
@@ -228,7 +194,7 @@ func (a *agent) saveAndKill(ctx context.Context, v *volume.Volume, req *api.Chec
 	if err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return "", errors.Join(err, v.UnmarkSuspended(ctx))
 	}
-	_ = os.Remove(a.pausePath(v)) // releaseVM tries again
+	_ = a.vms.Update(v, endSuspending) // releaseVM tries again
 	return saved.Snapshot.Id, nil
 }
 
@@ -266,10 +232,4 @@ func hasExited(process *os.Process) bool {
 		return errors.Is(process.Signal(syscall.Signal(0)), os.ErrProcessDone)
 	}
 	return exited
-}
-
-// isGone reports whether a call has failed because its VMM has exited, or was exiting.
-func isGone(err error) bool {
-	signs := []error{vmm.ErrNotRunning, syscall.ENOENT, syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF}
-	return slices.ContainsFunc(signs, func(sign error) bool { return errors.Is(err, sign) })
 }

@@ -225,6 +225,7 @@ func TestAttachingAFirecracker(t *testing.T) {
 	byHand := h.launchStandIn()
 	byHand.call("PUT", "/snapshot/load", loadRequest{Backend: map[string]string{"backend_path": h.Path("plain", "memory")}})
 	byHand.order(order{Write: [2]int{10, 10}})
+	h.volume("attach", "plain", "--firecracker", byHand.where.Socket) // Its state was not the volume's, and it has no drive.
 	w.wantMemoryOfItsState(h.volume("checkpoint", "plain", "--firecracker", byHand.where.Socket))
 }
 

@@ -153,6 +153,7 @@ func TestAWriteThatWaitsIsNoFailure(t *testing.T) {
 	content := files{"memory": noise(mib), "disk": noise(mib)}
 	h.openUnread("vm", w.push(content))
 	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+	h.attach("vm", f)
 	w.mapMemory(h.Path("vm", "memory"))
 	f.run(1, 2)
 	saving := make(chan struct{})

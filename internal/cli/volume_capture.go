@@ -22,6 +22,7 @@ of the machine loses it.`,
 		Args: cobra.ExactArgs(1),
 	}
 	complete := addSavingFlags(cmd, req)
+	addVolumeIDFlag(cmd, req)
 	cmd.Flags().StringVar(&req.Token, "token", "", "any new `string`; running the command again with it captures nothing more")
 	callsAgent(cmd, untilDone, func(ctx context.Context, a *localAgent, args []string) error {
 		if err := complete(args[0]); err != nil {

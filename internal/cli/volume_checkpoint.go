@@ -31,7 +31,7 @@ lost: the next one has the same changes.`,
 	// See layer.Input.Gather for what this gains, and when to turn it on.
 	flags.BoolVar(&req.Template, "template", false, "many hosts will resume the snapshot, so store all of its VM's working set together")
 	flags.StringVar(&req.Token, "token", "", "any new `string`; running the command again with it prints the same snapshot")
-	flags.Uint64Var(&req.Id, "id", 0, "only if the volume has this `ID`; needed if the token has saved an earlier volume of its name")
+	addVolumeIDFlag(cmd, req)
 	flags.StringVar(&req.SaveAs, "save-as", "", "make it the first checkpoint of this new `SANDBOX`, which the volume writes from then on")
 	callsAgent(cmd, untilDone, func(ctx context.Context, a *localAgent, args []string) error {
 		if err := complete(args[0]); err != nil {
@@ -45,4 +45,8 @@ lost: the next one has the same changes.`,
 		return a.object(resp, nil)
 	})
 	volumeGroup.AddCommand(cmd)
+}
+
+func addVolumeIDFlag(cmd *cobra.Command, req *api.CheckpointVolumeRequest) {
+	cmd.Flags().Uint64Var(&req.Id, "id", 0, "only if the volume has this `ID`; needed if the token has saved an earlier volume of its name")
 }

@@ -23,9 +23,9 @@ Models found these. The counts above leave them out, except that a few were open
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
 | Lost data | 101 | 96 | 5 |
-| Wrong answer | 99 | 95 | 4 |
+| Wrong answer | 99 | 97 | 2 |
 | Hole | 19 | 15 | 4 |
-| Hang | 95 | 86 | 9 |
+| Hang | 95 | 88 | 7 |
 | Leak | 33 | 25 | 8 |
 | Slight | 70 | 65 | 5 |
 
@@ -142,13 +142,13 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | After a reboot, the example scheduler's `run` returned the last boot's dead volume. | Fixed | `TestARunAfterARebootReturnsNoDeadVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/the-example-scheduler-ran-a-dead-volume.md) |
 | Wrong answer | A VM that shared a volume's read-only drive was saved as that volume's, and killed. | Fixed | `TestAVMThatSharesAVolumesDriveIsNotTakenForItsOwn` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Wrong answer | After a recovery, a fork of a volume that had just been extended got `not_granted`. | Fixed | `TestAForkIsGrantedAfterItsOriginalsExtensionWasLost` in `internal/agent` | None. | [Journal](../../journal/bugs/a-fork-cited-a-lost-extension.md) |
-| Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Fixed in part | `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent` | The owner's requests wait during a capture. Firecracker's API is traced during the pause. | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
+| Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Fixed | `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent` | The owner's requests wait during a capture. Where the agent cannot hold the VMM, the owner must use `volume pause`. | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
 | Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  | [Journal](../../journal/bugs/one-token-serves-two-shards.md) |
 | Wrong answer | With PostgreSQL, a node that reaches no leader said that it was ready. | Fixed | `TestANodeThatReachesNoLeaderIsNotReady` in `internal/server` | None. | [Journal](../../journal/bugs/a-node-that-is-cut-off-says-it-is-ready.md) |
 | Wrong answer | A late `SetName` that was not begun, from a fast clock, replaces a name that came back. | Fixed | `TestALateSwapFromAFastClockLeavesANameThatCameBack` in `internal/tenancy/retention` | For five minutes after a name has come back, a swap needs `BeginChange`. | [Journal](../../journal/bugs/a-late-swap-replaces-a-name-that-came-back.md) |
 | Wrong answer | A repeated checkpoint with no `id` saves a later volume of its name. | Fixed | `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` in `internal/agent` | A token that is used again for a name needs the `id`. | [Journal](../../journal/bugs/a-checkpoints-token-reaches-a-later-volume.md) |
 | Wrong answer | A wrong socket saved and killed another volume's unattached VM, if its only drive was shared. | Fixed | `TestAnUnattachedVMThatOnlyReadsAnotherVolumeIsNotTakenForAVolumesOwn` in `internal/agent` | Such a VM cannot be saved. | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
-| Wrong answer | A wrong socket is accepted if its VM is unattached and has no drive. | Open | `TestAnUnattachedVMWithNoDriveIsNotTakenForAVolumesOwn` in `internal/agent` |  | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
+| Wrong answer | A wrong socket is accepted if its VM is unattached and has no drive. | Fixed | `TestAnUnattachedVMWithNoDriveIsNotTakenForAVolumesOwn` in `internal/agent` | Such a VM must be attached. | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
 | Wrong answer | A close took a read-only drive from a running QEMU, or persistent memory from a Firecracker. | Fixed | `TestAVolumeIsNotClosedUnderAQEMUThatReadsItsDrive`, `TestAVolumeIsNotClosedUnderAVMThatOnlyMapsItsFile` in `internal/agent` | A close may look at every process. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |
 | Wrong answer | After a reboot, the advised `--as-is` saved a VMM's `state` beside a newer disk if no file was called `memory`. | Fixed | `TestARescueLeavesNoOutdatedVMToResume` in `internal/agent` | The file is renamed even if the VM was saved after the last write. | [Journal](../../journal/bugs/a-rescue-guessed-from-names.md) |
 | Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Fixed | `TestADeletionAfterAnUndeletionSucceedsUnderANewLeader` in `internal/tenancy/retention` | Its user must give the count. | [Journal](../../journal/bugs/a-new-leader-refused-a-deletion-after-an-undeletion.md) |
@@ -265,11 +265,11 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | A capture failed while another VM's upload had the state disk's room. | Fixed in part | `TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas` and `TestACaptureOutwaitsALongUploadOfAnotherVM` in `internal/agent` | Its VM may stay paused for that wait. | [Journal](../../journal/bugs/a-capture-did-not-wait-for-anothers-upload.md) |
 | Hang | After a restart of the server, no other volume's checkpoint resumed a QEMU that then stopped for lack of room. | Fixed | `TestAnotherVolumesCheckpointResumesAQEMUThatHasRunSinceItMayHaveLeft` in `internal/agent` | A refused write reads a file in `/proc`. | [Journal](../../journal/bugs/a-qemu-stayed-stopped-after-a-restart.md) |
 | Hang | About 240 large writes that wait for room keep all of the mount's buffers, and starve the capture that they wait for. | Open | `TestWritesThatWaitForACaptureLeaveItABuffer` in `internal/agent/fusedev` |  | [Journal](../../journal/bugs/waiting-writes-keep-all-buffers.md) |
-| Hang | A QEMU that stopped for lack of room under an earlier server waits for a checkpoint of its own volume. | Open | `TestAnotherVolumesCheckpointResumesAQEMUThatStoppedUnderTheLastServer` in `internal/agent` |  | [Journal](../../journal/bugs/stopped-qemu-outlasts-its-server.md) |
+| Hang | A QEMU that stopped for lack of room under an earlier server waits for a checkpoint of its own volume. | Fixed | `TestAnotherVolumesCheckpointResumesAQEMUThatStoppedUnderTheLastServer` in `internal/agent` | A last checkpoint overwrites one block. | [Journal](../../journal/bugs/stopped-qemu-outlasts-its-server.md) |
 | Hang | Draining upgraded nodes during an upgrade can leave a shard of format 12 with only voters of cb26539d. | Fixed | `TestUpgrade` in `test` | Programs of cb26539d are no longer served. | [Journal](../../journal/bugs/a-drain-took-the-last-upgraded-voter.md) |
 | Hang | A volume was closed under a VM that shared its read-only drive. | Fixed | `TestAVolumeIsNotClosedUnderAVMThatSharesItsDrive` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Hang | A VM whose only drive was a read-only file of another volume could not be saved. | Fixed | `TestAVMMayShareAReadOnlyFileOfAnotherVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-read-only-drive-kept-a-vm-from-being-saved.md) |
-| Hang | An unattached VM whose only drive is in another volume cannot be saved. | Open | `TestAnUnattachedFirecrackerWhoseOnlyDriveIsSharedIsSaved` in `internal/agent` |  | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
+| Hang | An unattached VM whose only drive is in another volume cannot be saved. | Fixed | `TestAnUnattachedFirecrackerWhoseOnlyDriveIsSharedIsSaved` in `internal/agent` | It must be attached. | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
 | Hang | Two VMs that read each other's volumes cannot be suspended. | Open | `TestVMsThatReadEachOthersVolumesAreSuspended` in `internal/agent` |  | [Journal](../../journal/bugs/mutual-readers-are-not-suspended.md) |
 | Hang | A QEMU of `volume qemu` whose only drive was in another volume could not be saved. | Fixed | `TestAQEMUWhoseOnlyDriveIsSharedIsSavedInItsOwnVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |
 | Hang | A capture that outgrew the state disk failed the writes of every guest, and left their QEMUs stopped. | Fixed | `TestAGuestWaitsForTheRoomThatACaptureHasTaken` in `internal/agent` | On a full disk, guests' writes wait. | [Journal](../../journal/bugs/an-offload-took-the-guests-room.md) |

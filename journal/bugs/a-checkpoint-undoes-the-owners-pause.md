@@ -53,3 +53,7 @@ These are the median pauses of two runs of 30 tracked checkpoints, after 256 pag
 |---|--:|--:|
 | Firecracker 1.16.2 | 4.0 and 4.0 ms | 7.8 and 8.3 ms |
 | QEMU 7.2 | 3.4 and 3.2 ms | 2.5 and 2.5 ms |
+
+## In 0.4
+
+`volume pause` waits for any capture, and takes over a suspension's pause, so none of the three cases undoes it. A pause that is sent straight to the VMM is still undone in them. No VMM records such a pause, so the guarantees now list that among their assumptions. See [the VM's record](../the-vms-record.md).

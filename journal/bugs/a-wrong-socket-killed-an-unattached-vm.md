@@ -1,6 +1,6 @@
 # A wrong socket saved and killed an unattached VM
 
-- **Status:** fixed for a VM that shares a drive; two cases are open
+- **Status:** fixed in 0.4; see the last section
 - **Found by:** A tester (a model).
 - **Tests:** `TestAnUnattachedVMThatOnlyReadsAnotherVolumeIsNotTakenForAVolumesOwn` in `internal/agent`. `TestAnUnattachedFirecrackerWhoseOnlyDriveIsSharedIsSaved`
   and `TestAnUnattachedVMWithNoDriveIsNotTakenForAVolumesOwn` are marked as expected to fail.
@@ -30,3 +30,7 @@ The refusal also meets the right socket. It is the lesser harm: the VM runs on, 
 |---|---|
 | Refuse every VMM that nothing ties to the volume | A VM with no drive could not be saved with its own socket, which has always worked. |
 | Go by the process's working directory | Only relative paths need that to be the volume, and these VMs have none. One that was started in the wrong directory would be killed. |
+
+## In 0.4
+
+The agent refuses a VMM that nothing ties to the volume, and `volume attach` takes the user's word for a running one. That closes both cases. See [the VM's record](../the-vms-record.md).

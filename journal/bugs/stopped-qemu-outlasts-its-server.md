@@ -1,6 +1,6 @@
 # A stopped QEMU outlasts the server that knew why
 
-- **Status:** open
+- **Status:** fixed in 0.4; see the last section
 - **Found by:** A tester (a model).
 - **Tests:** `TestAnotherVolumesCheckpointResumesAQEMUThatStoppedUnderTheLastServer` in `internal/agent`, marked as expected to fail
 
@@ -15,3 +15,7 @@ The fix is a note, written before each capture, that says whether it is the last
 | Resume it anyway | A VM that has moved would run in two places. |
 | Resume it if the volume has changed since its checkpoint | Any process can change a volume, and a refused write changes nothing. |
 | Ask the checkpoint's receipt | It does not keep `--last`. |
+
+## In 0.4
+
+The VM's record says whether its latest capture was the last. See [the VM's record](../the-vms-record.md).

@@ -46,6 +46,7 @@ func TestFirecrackerEdges(t *testing.T) {
 			h.create(volume, map[string]int64{"memory": size})
 			f := h.launchFirecracker(volume)
 			f.boot(64 * mib)
+			f.attachRunning()
 			_, err := f.tryCheckpoint(nil)
 			h.wantRefusal(err, "the VM has 64 MiB of memory")
 			f.verify()

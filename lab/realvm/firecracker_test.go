@@ -100,6 +100,16 @@ func (f firecracker) start() {
 		f.check(f.tryLoad(true))
 	} else {
 		f.boot(f.memorySize(f.dir))
+		f.attachRunning()
+	}
+}
+
+// attachRunning is for a VM that has booted with no drive, since nothing else shows whose it is.
+func (f firecracker) attachRunning() {
+	if f.Agent != nil {
+		where := &api.AttachVmRequest_Firecracker{Firecracker: &api.Firecracker{Socket: f.socket}}
+		_, err := f.Agent.AttachVm(f.context(), &api.AttachVmRequest{Name: filepath.Base(f.dir), Vmm: where})
+		f.check(err)
 	}
 }
 

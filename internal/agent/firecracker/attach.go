@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vm"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/vmm/remotecall"
 	"github.com/tidemark/tidemark/internal/agent/volume"
@@ -64,12 +65,12 @@ func (c Capturer) lastAttachment(v *volume.Volume) attachment {
 }
 
 // Attached returns the process of a volume's attached Firecracker and where it is, or zeros if none is alive.
-func (c Capturer) Attached(v *volume.Volume) (pid int, _ *api.Firecracker) {
+func (c Capturer) Attached(v *volume.Volume) (vmm.Process, *api.Firecracker) {
 	a := c.lastAttachment(v)
 	if !a.Process.IsAlive() {
-		return 0, nil
+		return vmm.Process{}, nil
 	}
-	return a.Process.PID, &api.Firecracker{Socket: a.Socket, Directory: a.Directory}
+	return a.Process, &api.Firecracker{Socket: a.Socket, Directory: a.Directory}
 }
 
 func (c Capturer) note(v *volume.Volume, a *attachment) error {
@@ -115,6 +116,10 @@ func (c Capturer) Attach(ctx context.Context, v *volume.Volume, o AttachOptions)
 		return nil, err
 	}
 	a, err := c.attach(ctx, v, pid, info, o)
+	if err != nil {
+		return nil, err
+	}
+	err = c.VMs.Begin(v, vm.VMM{Process: a.Process, Socket: vm.Socket{Firecracker: a.Socket}, Directory: a.Directory})
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +190,7 @@ func (c Capturer) attach(ctx context.Context, v *volume.Volume, pid int, info in
 		return a, c.note(v, a)
 	}
 	if info.State != notStarted {
-		return nil, api.Errorf(api.InvalidArgument, "the Firecracker at %s has a VM already; attach a new one, before it boots or loads", o.Socket)
+		return nil, api.Errorf(api.InvalidArgument, "the Firecracker at %s has a VM already; attach a new one before it boots or loads, or give this one to `tidemark volume attach`", o.Socket)
 	}
 	a := &attachment{Identity: identity, Process: process, Socket: o.Socket, Directory: o.Directory, Loads: v.File(stateFile) != nil}
 	if a.Loads {

@@ -32,7 +32,7 @@ func (c *Control) Inspect(ctx context.Context) (pid int, running bool, err error
 	if err != nil {
 		return 0, false, fmt.Errorf("calling Firecracker: %w", err)
 	}
-	if err := c.Capturer.CheckVMM(ctx, c.Volume, c.pid); err != nil {
+	if err := c.Capturer.VMs.Check(ctx, c.Volume, c.pid); err != nil {
 		return 0, false, err
 	}
 	if err := c.Capturer.awaitPages(ctx, c.Volume, c.pid); err != nil {

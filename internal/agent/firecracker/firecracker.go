@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/agent/vm"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
@@ -39,8 +40,8 @@ type Capturer struct {
 	Files func(*volume.Volume) vmm.Files
 	// Lock keeps two captures of one process apart, even if they are for different volumes.
 	Lock func(ctx context.Context, key string) (unlock func(), err error)
-	// CheckVMM returns an error if a process is not a volume's VMM.
-	CheckVMM func(ctx context.Context, v *volume.Volume, pid int) error
+	// VMs says which process is a volume's VMM.
+	VMs *vm.Records
 	// Suspending returns the Control of the suspension that has a volume's VM paused, or nil.
 	Suspending func(*volume.Volume) *Control
 
@@ -130,7 +131,7 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 
 // checkOwnership returns an error unless a Firecracker is a volume's, and can write to no drive outside it.
 func (c Capturer) checkOwnership(ctx context.Context, v *volume.Volume, p process, pid int) error {
-	if err := c.CheckVMM(ctx, v, pid); err != nil {
+	if err := c.VMs.Check(ctx, v, pid); err != nil {
 		return err
 	}
 	drives, err := p.drives(ctx)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"slices"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -48,4 +50,10 @@ func Listener(ctx context.Context, socket string) (int, error) {
 	}
 	defer conn.Close()
 	return qmp.PeerOf(conn.(*net.UnixConn))
+}
+
+// IsGone reports whether a call has failed because its VMM has exited, or was exiting.
+func IsGone(err error) bool {
+	signs := []error{ErrNotRunning, syscall.ENOENT, syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF}
+	return slices.ContainsFunc(signs, func(sign error) bool { return errors.Is(err, sign) })
 }

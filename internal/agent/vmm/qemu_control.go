@@ -72,6 +72,7 @@ func (c *QEMUControl) HasRun() (bool, error) { return c.monitor.Disturbances() !
 func (c *QEMUControl) Close() {
 	if c.monitor != nil {
 		c.monitor.Close()
+		c.monitor = nil
 	}
 }
 

@@ -176,20 +176,11 @@ func (v *Volume) TakeRefusal() bool { return v.refused.Swap(false) }
 // NoteRefusal makes the next TakeRefusal return true.
 func (v *Volume) NoteRefusal() { v.refused.Store(true) }
 
-// NoteLeaving says whether the volume's latest capture may have been its last, after which its VM must stay stopped.
-func (v *Volume) NoteLeaving(may bool) {
-	v.leaving.Store(may)
-	v.refusedWriter.Store(0)
-}
-
 // NoteRefusedWriter says that a process's write has failed for lack of room. The pid is 0 if that process cannot be seen.
 func (v *Volume) NoteRefusedWriter(pid int) { v.refusedWriter.Store(int64(pid)) }
 
-// RefusedWriter returns what NoteRefusedWriter was last told since NoteLeaving, or 0.
+// RefusedWriter returns what NoteRefusedWriter was last told, or 0.
 func (v *Volume) RefusedWriter() (pid int) { return int(v.refusedWriter.Load()) }
-
-// MayBeLeaving returns what NoteLeaving was last told.
-func (v *Volume) MayBeLeaving() bool { return v.leaving.Load() }
 
 // noteIfRefusal returns its argument.
 func (v *Volume) noteIfRefusal(err error) error {

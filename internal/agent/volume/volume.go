@@ -39,7 +39,6 @@ type Volume struct {
 
 	hasSyncedReceipt atomic.Bool  // see syncReceipt
 	refused          atomic.Bool  // see TakeRefusal
-	leaving          atomic.Bool  // see NoteLeaving
 	refusedWriter    atomic.Int64 // see RefusedWriter
 	isCutOff         atomic.Bool  // see WasCutOff
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -102,10 +103,9 @@ func (fs *FS) NoteSocket(v *volume.Volume, pid int, socket string) {
 	_ = fs.o.Notes.replace(socketKey(v), fmt.Sprintf("%d %s", pid, socket)) // without the note, its writes are synced
 }
 
-// NotedSocket returns what NoteSocket was given for a process, or "".
-func (fs *FS) NotedSocket(v *volume.Volume, pid int) string {
-	if socket, isIts := strings.CutPrefix(fs.o.Notes.get(socketKey(v)), fmt.Sprintf("%d ", pid)); isIts {
-		return socket
-	}
-	return ""
+// LastSocket returns what NoteSocket was last given, or zeros.
+func (fs *FS) LastSocket(v *volume.Volume) (pid int, socket string) {
+	number, socket, _ := strings.Cut(fs.o.Notes.get(socketKey(v)), " ")
+	pid, _ = strconv.Atoi(number)
+	return pid, socket
 }

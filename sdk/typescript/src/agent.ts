@@ -19,6 +19,7 @@ export interface AgentOptions {
 
 export type CreateVolumeOptions = TokenOptions & Init<Omit<messages.CreateVolumeRequest, "name" | "token">>;
 export type OpenVolumeOptions = TokenOptions & Init<Omit<messages.OpenVolumeRequest, "name" | "token">>;
+export type AttachOptions = CallOptions & Init<Omit<messages.AttachVmRequest, "name" | "id">>;
 export type CheckpointOptions = TokenOptions & Init<Omit<messages.CheckpointVolumeRequest, "name" | "id" | "token">>;
 export type SavingOptions = Omit<CheckpointOptions, "token" | "last" | "acceptLoss" | "saveAs" | "startedUnixMs">;
 export type CaptureOptions = TokenOptions & Omit<SavingOptions, "template">;
@@ -135,6 +136,21 @@ export class Volume {
    */
   attachFirecracker({ timeoutMs, signal, ...request }: AttachFirecrackerOptions): Promise<messages.AttachFirecrackerResponse> {
     return this.#service.attachFirecracker({ ...request, name: this.name, id: this.info.id }, { timeoutMs, signal });
+  }
+
+  /** Says that a VM which is running already is this volume's. One that writes no file of the volume needs that to be saved. */
+  async attach({ timeoutMs, signal, ...vmm }: AttachOptions): Promise<void> {
+    await this.#service.attachVm({ ...vmm, name: this.name, id: this.info.id }, { timeoutMs, signal });
+  }
+
+  /** Pauses the VM, which the agent must have started or attached. Only `unpause` lets it go on. */
+  async pause(options?: CallOptions): Promise<void> {
+    await this.#service.setVmPaused({ name: this.name, id: this.info.id, paused: true }, options);
+  }
+
+  /** Lets the paused VM go on. */
+  async unpause(options?: CallOptions): Promise<void> {
+    await this.#service.setVmPaused({ name: this.name, id: this.info.id, paused: false }, options);
   }
 
   /** Publishes the files as they are at one instant, and resolves once that is durable. Under a grant, the namespace is the grant's. */

@@ -174,6 +174,20 @@ export interface AttachFirecrackerResponse {
   untracked: string;
 }
 
+/** Says that a VM which is running already is the volume's. The agent takes the caller's word, unless the VM is known to be
+ * another volume's. Without this, PrepareQemu or AttachFirecracker, a VM is saved only if it writes a file of the volume, or was loaded from it. */
+export interface AttachVmRequest {
+  name: string;
+  /** as in CheckpointVolumeRequest */
+  id: bigint;
+  firecracker?: Firecracker;
+  /** checkpoints then capture it by default */
+  qemu?: Qemu;
+}
+
+export interface AttachVmResponse {
+}
+
 /** Answers once a capture is durable, or with the reason why it has failed. After a failure, the volume's next checkpoint has
  * the same changes. The volume may be closed. A token is remembered as a checkpoint's is, and an unknown one gets `not_found`. */
 export interface AwaitCaptureRequest {
@@ -1920,6 +1934,18 @@ export interface SetTrashRequest {
 }
 
 export interface SetTrashResponse {
+}
+
+/** Pauses a VM that the agent has started or attached, or lets it go on. It waits for any capture, and the agent never
+ * ends such a pause by itself. While the volume is being suspended, letting the VM go on gets `volume_in_use`. */
+export interface SetVmPausedRequest {
+  name: string;
+  /** as in CheckpointVolumeRequest */
+  id: bigint;
+  paused: boolean;
+}
+
+export interface SetVmPausedResponse {
 }
 
 /** Says whether a grant or a release can still be lost. It is settled once no `awaits` is left. */

@@ -56,6 +56,14 @@ export class AgentService {
     return decode(schema, "AttachFirecrackerResponse", await this.transport.call("/tidemark.v1.AgentService/AttachFirecracker", request, options));
   }
 
+  async attachVm(request: Init<messages.AttachVmRequest>, options?: CallOptions): Promise<messages.AttachVmResponse> {
+    return decode(schema, "AttachVmResponse", await this.transport.call("/tidemark.v1.AgentService/AttachVm", request, options));
+  }
+
+  async setVmPaused(request: Init<messages.SetVmPausedRequest>, options?: CallOptions): Promise<messages.SetVmPausedResponse> {
+    return decode(schema, "SetVmPausedResponse", await this.transport.call("/tidemark.v1.AgentService/SetVmPaused", request, options));
+  }
+
   async checkpointVolume(request: Init<messages.CheckpointVolumeRequest>, options?: CallOptions): Promise<messages.CheckpointVolumeResponse> {
     return decode(schema, "CheckpointVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/CheckpointVolume", request, options));
   }
@@ -391,6 +399,14 @@ const schema: Schema = {
   AttachFirecrackerResponse: {
     loaded: { type: "boolean" },
     untracked: { type: "string" },
+  },
+  AttachVmRequest: {
+    name: { type: "string" },
+    id: { type: "bigint" },
+    firecracker: { type: "Firecracker", shape: "optional" },
+    qemu: { type: "Qemu", shape: "optional" },
+  },
+  AttachVmResponse: {
   },
   AwaitCaptureRequest: {
     name: { type: "string" },
@@ -1327,6 +1343,13 @@ const schema: Schema = {
     caller: { type: "Caller", shape: "optional" },
   },
   SetTrashResponse: {
+  },
+  SetVmPausedRequest: {
+    name: { type: "string" },
+    id: { type: "bigint" },
+    paused: { type: "boolean" },
+  },
+  SetVmPausedResponse: {
   },
   Settlement: {
     progress: { type: "Progress", shape: "list" },

@@ -290,6 +290,24 @@ class Volume:
         )
         return self._service.attach_firecracker(request)
 
+    def attach(self, vmm: messages.Firecracker | messages.Qemu) -> None:
+        """Says that a VM which is running already is this volume's. One that writes no file of the volume needs that to be saved."""
+        request = messages.AttachVmRequest(
+            name=self.name,
+            id=self.info.id,
+            firecracker=vmm if isinstance(vmm, messages.Firecracker) else None,
+            qemu=vmm if isinstance(vmm, messages.Qemu) else None,
+        )
+        self._service.attach_vm(request)
+
+    def pause(self) -> None:
+        """Pauses the VM, which the agent must have started or attached. Only `unpause` lets it go on."""
+        self._service.set_vm_paused(messages.SetVmPausedRequest(name=self.name, id=self.info.id, paused=True))
+
+    def unpause(self) -> None:
+        """Lets the paused VM go on."""
+        self._service.set_vm_paused(messages.SetVmPausedRequest(name=self.name, id=self.info.id, paused=False))
+
     def fork(self, name: str, snapshot_id: str, *, token: str | None = None) -> Volume:
         """Opens this volume's latest checkpoint as a new volume on this host, under this volume's grant.
 

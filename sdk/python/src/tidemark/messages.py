@@ -158,6 +158,23 @@ class AttachFirecrackerResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class AttachVmRequest:
+    """Says that a VM which is running already is the volume's. The agent takes the caller's word, unless the VM is known to be
+    another volume's. Without this, PrepareQemu or AttachFirecracker, a VM is saved only if it writes a file of the volume, or was loaded from it."""
+    name: str = ""
+    id: int = 0
+    """as in CheckpointVolumeRequest"""
+    firecracker: Firecracker | None = None
+    qemu: Qemu | None = None
+    """checkpoints then capture it by default"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class AttachVmResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
 class AwaitCaptureRequest:
     """Answers once a capture is durable, or with the reason why it has failed. After a failure, the volume's next checkpoint has
     the same changes. The volume may be closed. A token is remembered as a checkpoint's is, and an unknown one gets `not_found`."""
@@ -2070,6 +2087,21 @@ class SetTrashRequest:
 
 @dataclass(frozen=True, kw_only=True)
 class SetTrashResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetVmPausedRequest:
+    """Pauses a VM that the agent has started or attached, or lets it go on. It waits for any capture, and the agent never
+    ends such a pause by itself. While the volume is being suspended, letting the VM go on gets `volume_in_use`."""
+    name: str = ""
+    id: int = 0
+    """as in CheckpointVolumeRequest"""
+    paused: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetVmPausedResponse:
     pass
 
 

@@ -47,6 +47,12 @@ class AgentService:
     def attach_firecracker(self, request: messages.AttachFirecrackerRequest, *, timeout: float | None = None) -> messages.AttachFirecrackerResponse:
         return self._transport.call("/tidemark.v1.AgentService/AttachFirecracker", request, messages.AttachFirecrackerResponse, timeout)
 
+    def attach_vm(self, request: messages.AttachVmRequest, *, timeout: float | None = None) -> messages.AttachVmResponse:
+        return self._transport.call("/tidemark.v1.AgentService/AttachVm", request, messages.AttachVmResponse, timeout)
+
+    def set_vm_paused(self, request: messages.SetVmPausedRequest, *, timeout: float | None = None) -> messages.SetVmPausedResponse:
+        return self._transport.call("/tidemark.v1.AgentService/SetVmPaused", request, messages.SetVmPausedResponse, timeout)
+
     def checkpoint_volume(self, request: messages.CheckpointVolumeRequest, *, timeout: float | None = None) -> messages.CheckpointVolumeResponse:
         return self._transport.call("/tidemark.v1.AgentService/CheckpointVolume", request, messages.CheckpointVolumeResponse, timeout)
 
