@@ -4538,6 +4538,7 @@ func (x *ConfirmLossesRequest) GetLayers() []string {
 type ConfirmLossesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layers        []string               `protobuf:"bytes,1,rep,name=layers,proto3" json:"layers,omitempty"`
+	AllClear      bool                   `protobuf:"varint,2,opt,name=all_clear,json=allClear,proto3" json:"all_clear,omitempty"` // The shard knows of no loss at all, and will show none for half a second; see package allclear.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4577,6 +4578,13 @@ func (x *ConfirmLossesResponse) GetLayers() []string {
 		return x.Layers
 	}
 	return nil
+}
+
+func (x *ConfirmLossesResponse) GetAllClear() bool {
+	if x != nil {
+		return x.AllClear
+	}
+	return false
 }
 
 // Asks which of these snapshots are still there, just before others are deleted in their favour.
@@ -6134,9 +6142,10 @@ const file_peer_proto_rawDesc = "" +
 	"\troll_call\x18\x02 \x01(\v2#.tidemark.v1.AnswerRollCallResponseR\brollCall\"D\n" +
 	"\x14ConfirmLossesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06layers\x18\x02 \x03(\tR\x06layers\"/\n" +
+	"\x06layers\x18\x02 \x03(\tR\x06layers\"L\n" +
 	"\x15ConfirmLossesResponse\x12\x16\n" +
-	"\x06layers\x18\x01 \x03(\tR\x06layers\"T\n" +
+	"\x06layers\x18\x01 \x03(\tR\x06layers\x12\x1b\n" +
+	"\tall_clear\x18\x02 \x01(\bR\ballClear\"T\n" +
 	"\x18ConfirmSuccessorsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshotsJ\x04\b\x03\x10\x04\"x\n" +

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/allclear"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
@@ -71,6 +72,8 @@ type Collector struct {
 	Sizes   Sizes
 	Log     *slog.Logger
 
+	// AllClears must have ended before a finding is recorded. It may be nil.
+	AllClears *allclear.Issuer
 	// Trouble returns the engine's reason to stop deleting, if it has one.
 	Trouble func() error
 	// DeletionWaits is store.Layers.DeletionWaits. It may be nil.

@@ -28,7 +28,15 @@ func (c *Collector) reportDenied(ctx context.Context, asked moment, layers []ids
 	if len(layers) == 0 {
 		return nil, nil
 	}
+	resume := c.AllClears.Withhold()
+	defer resume()
+	if err := c.AllClears.Outlast(ctx); err != nil {
+		return nil, err
+	}
 	return arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (sealed []ids.Layer, _ error) {
+		if !c.AllClears.HaveEnded() { // Its caller has given up, and has resumed them.
+			return nil, context.Canceled
+		}
 		if asked != c.beforeAsking() {
 			return nil, errOutdated
 		}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/allclear"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
@@ -111,6 +112,8 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	local.StoreStrain = n.layers.Strain
 	local.Scrubber = &collector.Scrubber{Collector: local.Collector, Reader: n.layers}
 	local.Suspects = local.Scrubber
+	local.AllClears = allclear.NewIssuer()
+	local.Collector.AllClears = local.AllClears
 	group.Go(func() error { return loop.Run(ctx) })
 	group.Go(func() error {
 		if err := local.MigrateBeforeServing(ctx); err != nil {

@@ -341,6 +341,9 @@ func (l *Local) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapsh
 func (l *Local) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
 	if id, err := ids.ParseLayer(req.Layer); err == nil && req.Suspect {
 		l.Scrubber.Suspect(id)
+		if err := l.AllClears.Outlast(ctx); err != nil { // From the answer on, saves on other shards must wait too.
+			return nil, err
+		}
 	}
 	return l.Shard.GetLayer(ctx, req)
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/allclear"
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/gather"
 	"github.com/tidemark/tidemark/internal/base/panics"
@@ -29,6 +30,7 @@ type Batches struct {
 
 	// These have a *gather.Batcher[lossQuestion] for each ids.Shard.
 	losses, lossesAgain sync.Map
+	allClears           allclear.Heard
 	makeTails           sync.Once
 	tails               *semaphore.Weighted
 }
@@ -47,31 +49,39 @@ type lossQuestion struct {
 
 func (b *Batches) askAboutLosses(q lossQuestion) { b.ask(&b.losses, lossPatience, q) }
 
+func (b *Batches) hasAllClear(from ids.Shard) bool { return b != nil && b.allClears.Has(from) }
+
 func (b *Batches) askAgain(q lossQuestion) { b.ask(&b.lossesAgain, verifyTimeout, q) }
 
 func (b *Batches) ask(batchers *sync.Map, patience time.Duration, q lossQuestion) {
 	batcher, exists := batchers.Load(q.shard)
 	if !exists {
-		ask := func(questions []lossQuestion) { askTogether(context.Background(), b.Peers, patience, questions) }
+		ask := func(questions []lossQuestion) {
+			asked := time.Now()
+			if allClear := askTogether(context.Background(), b.Peers, patience, questions); allClear {
+				b.allClears.Note(questions[0].shard, asked)
+			}
+		}
 		batcher, _ = batchers.LoadOrStore(q.shard, &gather.Batcher[lossQuestion]{Run: ask})
 	}
 	batcher.(*gather.Batcher[lossQuestion]).Add(q)
 }
 
 // askTogether puts some questions for one shard into one call, and answers each.
-func askTogether(ctx context.Context, peers api.PeerServiceClient, patience time.Duration, questions []lossQuestion) {
+func askTogether(ctx context.Context, peers api.PeerServiceClient, patience time.Duration, questions []lossQuestion) (allClear bool) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	lost, err := lostAmong(ctx, peers, questions)
+	lost, allClear, err := lostAmong(ctx, peers, questions)
 	isLost := func(e schema.Entry) bool { return slices.Contains(lost, e.ID) }
 	var b batch.Batch
 	for _, q := range questions {
 		q.answered(&b, slices.ContainsFunc(q.layers, isLost), err)
 	}
 	b.End()
+	return allClear
 }
 
-func lostAmong(ctx context.Context, peers api.PeerServiceClient, questions []lossQuestion) (_ []ids.Layer, err error) {
+func lostAmong(ctx context.Context, peers api.PeerServiceClient, questions []lossQuestion) (lost []ids.Layer, allClear bool, err error) {
 	defer panics.Recover("asking about losses", &err)
 	var layers []ids.Layer
 	for _, q := range questions {
@@ -82,9 +92,10 @@ func lostAmong(ctx context.Context, peers api.PeerServiceClient, questions []los
 	slices.SortFunc(layers, func(a, b ids.Layer) int { return cmp.Compare(a.Serial, b.Serial) })
 	reply, err := peers.ConfirmLosses(ctx, &api.ConfirmLossesRequest{Shard: uint32(questions[0].shard), Layers: formatLayers(slices.Compact(layers))})
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return parseLayers(reply.Layers)
+	lost, err = parseLayers(reply.Layers)
+	return lost, reply.AllClear, err
 }
 
 // foreignParts returns nothing for a chain that is gone, since the decision answers for that.
@@ -100,10 +111,11 @@ func (s *Shard) foreignParts(head ids.Layer) []foreignPart {
 	return s.foreignPartsOf(chain)
 }
 
+// foreignPartsOf leaves out the shards that need not be asked, because their all-clears are in force.
 func (s *Shard) foreignPartsOf(chain []schema.Entry) (parts []foreignPart) {
 	var foreign []schema.Entry
 	for i := range chain {
-		if chain[i].ID.Shard != s.ID {
+		if on := chain[i].ID.Shard; on != s.ID && !s.Batches.hasAllClear(on) {
 			foreign = append(foreign, chain[i])
 		}
 	}

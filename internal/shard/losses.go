@@ -100,6 +100,7 @@ func (s *Shard) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest
 	if err != nil {
 		return nil, err
 	}
+	mayBeClear := s.AllClears.Offer() && !s.hasSuspects()
 	// This comes before the read, which then sees the finding of a suspect that has just had its verdict.
 	var suspected []ids.Layer
 	for _, id := range asked {
@@ -117,7 +118,8 @@ func (s *Shard) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest
 			missing := hasMissing && view.Has(schema.MissingKey(id))
 			return !dropped && !missing && !slices.Contains(suspected, id)
 		})
-		return &api.ConfirmLossesResponse{Layers: formatLayers(lost)}, nil
+		isClear := mayBeClear && !hasMissing && !state.Drop.UnderWay && !state.MayLackHolds() // The last two cover all dropped layers that have descendants.
+		return &api.ConfirmLossesResponse{Layers: formatLayers(lost), AllClear: isClear && len(lost) == 0}, nil
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/allclear"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -85,6 +86,8 @@ type Shard struct {
 	SideBySide task.Runner
 	// Batches may be nil. Each publish then asks its own questions.
 	Batches *Batches
+	// AllClears may be nil. Other shards then ask about losses for each publish.
+	AllClears *allclear.Issuer
 	// Suspects may be nil. No save then waits for a reported layer.
 	Suspects Suspects
 	// Sleep is clock.Sleep. If it is nil, no publish waits for its snapshot's date.

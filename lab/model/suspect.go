@@ -32,6 +32,7 @@ const (
 	notAsked suspectQuestion = iota
 	justAsked
 	halfAnswered
+	answered // only in the model "allClear"
 )
 
 const confirmedOnDamage = "confirmed after a true report"

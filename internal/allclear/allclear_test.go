@@ -1,0 +1,35 @@
+package allclear
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAShardOutlastsEveryAllClearThatANodeReliesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var heard Heard
+		issuer := NewIssuer()
+		if issuer.HaveEnded() {
+			t.Error("a new leader does not allow for the last one's all-clears")
+		}
+		time.Sleep(time.Minute)
+		asked := time.Now()
+		if !issuer.Offer() {
+			t.Fatal("nothing withholds all-clears, and none is offered")
+		}
+		time.Sleep(Lasts / 2) // The reply is slow.
+		heard.Note(1, asked)
+		if !heard.Has(1) || heard.Has(0) || issuer.HaveEnded() {
+			t.Error("the all-clear is not in force for its shard alone")
+		}
+		resume := issuer.Withhold()
+		if issuer.Offer() || issuer.Outlast(t.Context()) != nil || !issuer.HaveEnded() || heard.Has(1) {
+			t.Error("an all-clear has outlasted the wait for its end")
+		}
+		resume()
+		if !issuer.Offer() {
+			t.Error("none is offered any more")
+		}
+	})
+}
