@@ -2080,11 +2080,14 @@ type PinRequest struct {
 	//	*PinRequest_Layer
 	//	*PinRequest_Sandbox
 	//	*PinRequest_NewSandbox
-	Target      isPinRequest_Target `protobuf_oneof:"target"`
-	TakeOver    uint64              `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`          // the generation of the sandbox's present writer, to depose it
-	SandboxName string              `protobuf:"bytes,105,opt,name=sandbox_name,json=sandboxName,proto3" json:"sandbox_name,omitempty"` // if set, the sandbox is not found unless it has this name
-	Receipt     []byte              `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"`                            // in the repeat of an open, that of its first reply; it restores the open if the shard has lost it
-	Presign     bool                `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"`                             // asks for URLs and a renewal too; a retry with the same token may change it
+	Target   isPinRequest_Target `protobuf_oneof:"target"`
+	TakeOver uint64              `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"` // the generation of the sandbox's present writer, to depose it
+	// For a copy of an open that is sent beside it, under the same token. Either may be the one that takes the place. This one is
+	// answered before the bucket has that, with only the chain, its URLs and its key, so that reading can begin. It promises nothing.
+	Preview     bool   `protobuf:"varint,41,opt,name=preview,proto3" json:"preview,omitempty"`
+	SandboxName string `protobuf:"bytes,105,opt,name=sandbox_name,json=sandboxName,proto3" json:"sandbox_name,omitempty"` // if set, the sandbox is not found unless it has this name
+	Receipt     []byte `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"`                            // in the repeat of an open, that of its first reply; it restores the open if the shard has lost it
+	Presign     bool   `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"`                             // asks for URLs and a renewal too; a retry with the same token may change it
 	// lets the node send packed_urls in place of each layer's transfer; a retry may change it
 	PackUrls bool `protobuf:"varint,14,opt,name=pack_urls,json=packUrls,proto3" json:"pack_urls,omitempty"`
 	// lets the node send packed_chain in place of chain, unless it sends transfers; a retry may
@@ -2213,6 +2216,13 @@ func (x *PinRequest) GetTakeOver() uint64 {
 		return x.TakeOver
 	}
 	return 0
+}
+
+func (x *PinRequest) GetPreview() bool {
+	if x != nil {
+		return x.Preview
+	}
+	return false
 }
 
 func (x *PinRequest) GetSandboxName() string {
@@ -5743,7 +5753,7 @@ const file_repository_proto_rawDesc = "" +
 	"NewSandbox\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x15\n" +
-	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\"\xe1\x05\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\"\xfb\x05\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -5753,7 +5763,8 @@ const file_repository_proto_rawDesc = "" +
 	"\asandbox\x18= \x01(\tH\x00R\asandbox\x12:\n" +
 	"\vnew_sandbox\x18( \x01(\v2\x17.tidemark.v1.NewSandboxH\x00R\n" +
 	"newSandbox\x12\x1b\n" +
-	"\ttake_over\x18> \x01(\x04R\btakeOver\x12!\n" +
+	"\ttake_over\x18> \x01(\x04R\btakeOver\x12\x18\n" +
+	"\apreview\x18) \x01(\bR\apreview\x12!\n" +
 	"\fsandbox_name\x18i \x01(\tR\vsandboxName\x12\x19\n" +
 	"\areceipt\x18\xa0\x01 \x01(\fR\areceipt\x12\x18\n" +
 	"\apresign\x18\x05 \x01(\bR\apresign\x12\x1b\n" +

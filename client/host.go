@@ -25,6 +25,8 @@ type Host struct {
 	merge bool
 	// beside is set by Beside.
 	beside string
+	// usePreview is set by Previewing.
+	usePreview func(*Preview)
 }
 
 // ID returns the holder's ID.
@@ -70,7 +72,11 @@ func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
 	req.Presign = true
 	req.PackUrls = true
 	n := h.note(req.Token)
-	resp, err := grant(ctx, h.c, n, h.c.ledgerOf(n).pinOrCancel, req)
+	send := h.c.ledgerOf(n).pinOrCancel
+	if h.usePreview != nil && req.Opens() {
+		send = h.withPreview(send)
+	}
+	resp, err := grant(ctx, h.c, n, send, req)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,10 @@ import (
 // layer's checksum covers only the whole layer, so the bytes are not verified; package layer reads
 // through this method and verifies them.
 func (h *Hold) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
+	return h.readRange(ctx, i, p, offset, h.sign, func(err error) error { return h.readFailed(ctx, i, err) })
+}
+
+func (h *held) readRange(ctx context.Context, i int, p []byte, offset int64, sign signer, failed func(error) error) error {
 	if i < 0 || i >= len(h.layers) || offset < 0 || offset > h.layers[i].Spec.Size-int64(len(p)) {
 		return fmt.Errorf("the chain has no %d bytes at offset %d of a layer with index %d", len(p), offset, i)
 	}
@@ -24,8 +28,8 @@ func (h *Hold) ReadRange(ctx context.Context, i int, p []byte, offset int64) err
 			continue
 		}
 		s := &span{p[from-offset : to-offset], from - object.offset, object.size}
-		if err := h.move(ctx, i, h.sign, onObject{object.index, s}); err != nil {
-			return h.readFailed(ctx, i, err)
+		if err := h.move(ctx, i, sign, onObject{object.index, s}); err != nil {
+			return failed(err)
 		}
 	}
 	return nil

@@ -80,6 +80,16 @@ func (tx *Tx) OpenedHold(req Request, rec schema.TokenRecord) (schema.Hold, erro
 	return tx.holdOf(req, rec, nil)
 }
 
+// PreviewHold is OpenedHold for an answer that shows only the hold's chain. It rests on that chain, and not on the hold.
+func (tx *Tx) PreviewHold(rec schema.TokenRecord) schema.Hold {
+	h, found := tx.Hold(ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial})
+	h.Released = !found
+	if found {
+		tx.ShowsOnly(tx.stampUnder(h))
+	}
+	return h
+}
+
 // IsFromFuture reports whether DecideOnce would find a token too far ahead to be run.
 func (tx *Tx) IsFromFuture(token ids.Token) bool {
 	return token.UnixMilli() > tx.LatestTime()+futureSlack

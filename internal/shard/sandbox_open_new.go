@@ -20,6 +20,9 @@ func (s *Shard) OpenNewSandbox(ctx context.Context, placed *api.OpenNewSandboxRe
 	if err != nil {
 		return nil, err
 	}
+	if req.Preview {
+		return s.previewReply(ctx, req, opened.Hold)
+	}
 	reply, err := s.pinReply(ctx, req, opened.Hold, nil)
 	if err != nil {
 		return nil, err
@@ -50,7 +53,9 @@ func (s *Shard) decideOpenNew(ctx context.Context, req *api.PinRequest, anchors 
 		creation.Source, creation.Denied = s.askForSource(ctx, req.GetNewSandbox().Source, creation.IsFork(), mayRead)
 		noteGoneSource(&creation, source)
 	}
-	return linking(ctx, s, firm, func(tx *catalog.Tx) (sandbox.Opened, error) { return sandbox.OpenNew(tx, creation, tx.LinkAnswer) })
+	return linking(ctx, s, firm, func(tx *catalog.Tx) (sandbox.Opened, error) {
+		return sandbox.OpenNew(tx, creation, req.Preview, tx.LinkAnswer)
+	})
 }
 
 func (s *Shard) parseOpenNew(req *api.PinRequest, anchors uint32) (creation sandbox.Creation, source sourceID, err error) {

@@ -24,6 +24,7 @@ func (s *Shard) parseOpen(req *api.PinRequest) (_ sandbox.OpenRequest, err error
 		Change:   sandbox.Change{Sandbox: field(f, "sandbox", req.GetSandbox(), ids.ParseSandbox)},
 		TakeOver: f.number(req.GetTakeOver()),
 		Name:     optional(f, "sandbox_name", req.GetSandboxName(), ids.ParseSandboxName),
+		Preview:  req.GetPreview(),
 	}
 	open.Request = f.request(req.GetToken(), req.GetHolder())
 	open.SameMachine = s.sameMachineAs(open.Holder, req.GetGrant())
@@ -77,12 +78,24 @@ func (c *openCall) Reply(ctx context.Context, decided error) (proto.Message, err
 	if decided != nil {
 		return nil, decided
 	}
+	if c.req.Preview && !c.opened.BaseIsElsewhere {
+		return c.s.previewReply(ctx, c.req, c.opened.Hold)
+	}
 	reply, err := c.holdReply(ctx)
 	if err != nil {
 		return nil, err
 	}
 	reply.Opened = c.s.openedReply(c.req, c.opened)
 	return reply, nil
+}
+
+// previewReply has the chain of an open's hold, and nothing on which its caller could rely: no ID, no proof and no place.
+func (s *Shard) previewReply(ctx context.Context, req *api.PinRequest, hold schema.Hold) (*api.PinResponse, error) {
+	whole, err := s.pinReply(ctx, req, hold, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &api.PinResponse{Chain: whole.Chain, PackedChain: whole.PackedChain, PackedUrls: whole.PackedUrls, EncryptionKey: whole.EncryptionKey}, nil
 }
 
 // holdReply describes the open's hold, which another shard may have to grant first.

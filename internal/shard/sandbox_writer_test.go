@@ -5,6 +5,8 @@ import (
 	"errors"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -92,6 +94,31 @@ func TestAnOpenNeedsOnlyItsOwnShard(t *testing.T) {
 	must(own.Release(ctx, &api.ReleaseRequest{Hold: opened.Hold.Id}))
 	if again := must(own.Pin(ctx, open)).Hold; linkIsKept() || !again.Released || again.Layer != box.BaseLayer {
 		t.Errorf("after its release, the hold is %v", again)
+	}
+}
+
+func TestAPreviewComesBeforeThePlaceAndShowsNone(t *testing.T) {
+	p, ctx := newPair(t), t.Context()
+	box, own := p.sandbox(), p.shards[1]
+	open := p.opening(box, p.holder)
+	preview := proto.CloneOf(open)
+	preview.Preview = true
+	await := own.Owner.Await
+	own.Owner.Await = func(context.Context, <-chan struct{}) error { return errNoRecord }
+	for range 2 {
+		got := must(own.Pin(ctx, preview))
+		if len(got.Chain) != 1 || got.Chain[0].Id != box.BaseLayer || len(got.EncryptionKey) == 0 || got.Hold != nil || got.Opened != nil {
+			t.Errorf("the preview is %v", got)
+		}
+		if got, err := own.Pin(ctx, open); err == nil {
+			t.Errorf("the bucket lacks the place, and the open got %v", got)
+		}
+	}
+	own.Owner.Await = await
+	hold := must(own.Pin(ctx, open)).Hold
+	must(own.Release(ctx, &api.ReleaseRequest{Hold: hold.Id}))
+	if late := must(own.Pin(ctx, preview)); proto.Size(late) > 0 {
+		t.Errorf("after the release, the preview is %v", late)
 	}
 }
 

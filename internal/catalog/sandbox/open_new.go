@@ -5,13 +5,14 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
-// OpenNew is Create and then Open, in one decision under the creation's token. The error may be Elsewhere or NeedLink.
+// OpenNew is Create and then Open, in one decision under the creation's token. Preview is as in OpenRequest.
+// The error may be Elsewhere or NeedLink.
 //
 // The hold can outlive its sandbox, and so the anchor's pointer. A repeat must still find that hold. So an anchor that
 // sends the request on records a forward too, which lasts until the other shard has forgotten the token (I8).
-func OpenNew(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (Opened, error) {
+func OpenNew(tx *catalog.Tx, req Creation, preview bool, answer catalog.LinkAnswer) (Opened, error) {
 	LearnAnchors(tx, req.Anchors)
-	open := OpenRequest{Change: Change{Request: req.Request}}
+	open := OpenRequest{Change: Change{Request: req.Request}, Preview: preview}
 	rec, err := tx.DecideOnce(req.Request, func() (_ schema.TokenRecord, err error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err

@@ -32,6 +32,8 @@ type OpenRequest struct {
 	TakeOver uint64
 	// Name, if set, is the one that the caller takes the sandbox to have.
 	Name ids.SandboxName
+	// Preview says that the caller will be told only the chain, so the answer need not wait for the place (S5).
+	Preview bool
 }
 
 // Open makes the request's holder the writer under a new generation, and pins the head.
@@ -74,6 +76,9 @@ func takePlace(tx *catalog.Tx, req OpenRequest) (schema.TokenRecord, error) {
 func openedBy(tx *catalog.Tx, req OpenRequest, rec schema.TokenRecord) (_ Opened, err error) {
 	if rec.Opening.Generation == 0 {
 		return Opened{}, schema.TokenMismatch
+	}
+	if req.Preview && rec.Outcome == schema.OutcomeHeld {
+		return Opened{Hold: tx.PreviewHold(rec)}, nil
 	}
 	box, _ := tx.Sandbox(rec.Opening.Sandbox)
 	tx.RestsOn(rec.Opening.Generation) // That covers the sequence which the answer shows too (S3).

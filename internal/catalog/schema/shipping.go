@@ -85,6 +85,10 @@ func (tx *Tx) RevokeExemption() { tx.exemption = notExempt }
 // RestsOn makes the decision's answer wait until a stamp or a serial is shipped.
 func (tx *Tx) RestsOn(stamp uint64) { tx.restsOn = max(tx.restsOn, stamp) }
 
+// ShowsOnly ends a decision whose answer shows nothing of what it has written or read, but for one stamp.
+// Its own stamps still make every other answer that shows them wait.
+func (tx *Tx) ShowsOnly(stamp uint64) { tx.restsOn = stamp }
+
 // RestsOnItself makes the decision's answer wait until its own commit is shipped.
 func (tx *Tx) RestsOnItself() { tx.RestsOn(tx.State.NextSerial()) }
 

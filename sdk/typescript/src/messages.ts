@@ -1336,6 +1336,9 @@ export interface PinRequest {
   newSandbox?: NewSandbox;
   /** the generation of the sandbox's present writer, to depose it */
   takeOver: bigint;
+  /** For a copy of an open that is sent beside it, under the same token. Either may be the one that takes the place. This one is
+   * answered before the bucket has that, with only the chain, its URLs and its key, so that reading can begin. It promises nothing. */
+  preview: boolean;
   /** if set, the sandbox is not found unless it has this name */
   sandboxName: string;
   /** in the repeat of an open, that of its first reply; it restores the open if the shard has lost it */

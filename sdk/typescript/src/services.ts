@@ -1033,6 +1033,7 @@ const schema: Schema = {
     sandbox: { type: "string", shape: "optional" },
     newSandbox: { type: "NewSandbox", shape: "optional" },
     takeOver: { type: "bigint" },
+    preview: { type: "boolean" },
     sandboxName: { type: "string" },
     receipt: { type: "Uint8Array" },
     presign: { type: "boolean" },

@@ -1433,6 +1433,9 @@ class PinRequest:
     """As CreateSandbox and then `sandbox`, with one write to the bucket for both. If the open is refused, the sandbox may exist."""
     take_over: int = 0
     """the generation of the sandbox's present writer, to depose it"""
+    preview: bool = False
+    """For a copy of an open that is sent beside it, under the same token. Either may be the one that takes the place. This one is
+    answered before the bucket has that, with only the chain, its URLs and its key, so that reading can begin. It promises nothing."""
     sandbox_name: str = ""
     """if set, the sandbox is not found unless it has this name"""
     receipt: builtins.bytes = b""
