@@ -54,3 +54,35 @@ A reply also tells the Go SDK the number of anchors, so that it sends a call by 
 `CreateSandboxes` and `DeleteSandboxes` could have been one decision on each shard. That needs its own records, its own bound on a commit's size, and a second copy of each rule about links, quotas and pointers.
 Instead the node derives a token for each sandbox from the call's token and the name, and makes the ordinary requests side by side. Shards already commit and ship whatever is waiting together, so little is lost.
 The source is read once, which also gives all forks the same head. A repeat finds each part by its token, even if it names only some.
+
+## Reading while the place is shipped
+
+An agent waited for its open, and only then fetched the chain's indexes: two trips to the store in a row.
+
+| Option | |
+|---|---|
+| Answer the open early, and confirm the place later | That was once the design. A lost open [left a hold](bugs/a-lost-open-that-was-never-answered-leaves-a-hold.md), and places needed receipts. |
+| Grant a second, early hold on the head | The first plan. It needs its own token in the journal, a receipt for a hold on a link, a grant that makes two holds, and a release whenever the open fails or gets another head. |
+| Let a host read a sandbox's head with no open | A deposed host could go on reading later checkpoints until its grant lapsed. |
+| **A second try of the open, which shows only the chain** | Chosen. It has the open's token, so it adds no hold and no record. |
+
+The agent needs bytes early, and not a promise. Layers never change and are checked as they are read, so a preview that turns out wrong costs only a fetch. Its hold is in fact committed, and merely not yet shipped.
+So no hold comes sooner than before: an open's still takes one write of the log, and the wait that users see is what shrinks.
+
+The first code would have gained nothing whenever the preview arrived first, as a unit test showed. Every change of a sandbox's row takes a stamp, for which its own decision always waits unless it says that it shows none of that. The first measurement showed no gain, because a shard with one copy answers nothing early.
+
+A preview costs the shard about as much as the open. An agent asks for none when it forks from the same source as last time.
+
+## What each change gave
+
+These are single runs on four cores of a busy machine, with three nodes, TLS, grants and the store 20 ms away: `tidemark-lab bench life waits --hosts 50` at 200 lives a second. The later rows also have other changes since 0.3, which took a plain write of the log from 48 to 45 ms.
+
+| Median and p99, ms | Fork | Open | Both |
+|---|--:|--:|--:|
+| 0.3 | 109, 180 | 92, 130 | 199, 287 |
+| The source on stamps, the hold on the link, and multiplexed calls | 54, 111 | 45, 69 | 101, 161 |
+| One decision | | | 61, 118 |
+
+Lives are short there, so links often die and are made again, which is the tail. The rest is the one write, which waits for the write before it.
+
+The preview took a cold `volume open` of a small sandbox from 58 and 59 ms to 40 and 43. Those are medians of 21 opens in two alternating runs, with three idle nodes.
