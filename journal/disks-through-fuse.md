@@ -70,3 +70,22 @@ A watcher starts another reader after 1 to 2 ms with no progress. That delay is 
 
 **Small writes are still far from a local file.** Each must wake its caller on another core, and must reach the overlay and its checksums before it returns.
 FUSE's write-back cache would hide that, but would move the writing into a checkpoint's pause, and report a full disk too late. It was not built.
+
+## Mapped checksums, and parallel writes
+
+A write of one block made four system calls, three of them for its checksum on the tmpfs. A file that is written often now has its checksums mapped. `BenchmarkOverwrites` went from 7.0 to 3.7 µs of processor time,
+in three alternating runs. A fault, as on a full tmpfs, falls back to the system calls.
+
+These are thousands of requests a second from `qemu-img bench -t writeback`, on 256 MiB. Each is the median of three interleaved runs, on four cores of a busy machine.
+
+| | A local file | 0.3 | Mapped checksums | And no page cache, with parallel direct writes |
+|---|--:|--:|--:|--:|
+| Write 4 KiB, 32 at once | 149 | 14 | 15 | 41 |
+| Write 4 KiB | 16 | 8.2 | 9.5 | 12 |
+| Write 1 MiB | 3.6 | 1.2 | 1.2 | 1.5 |
+| Read 4 KiB again, 32 at once | 161 | 138 | 140 | 91 |
+| Read 1 MiB again | 3.7 | 2.8 | 2.9 | 1.4 |
+
+**Through FUSE, the mapping's gain is within the noise.** Buffered writes to one file take turns in the kernel, so each costs a whole round trip.
+The last column is a trial of one line in `openFlags`, which returns `FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES`. It still misses half a local file's speed, and halves repeated reads.
+It was not taken. For just the VMMs' descriptors it may be worth that, since a guest has its own cache. But `mustSync` and the accounting of mapped pages go by the file, and would have to go by the handle.

@@ -119,3 +119,57 @@ The scenario `files` takes an archive of `/usr/lib`. The child changes one block
 | Squash | 0.48 | 2.6 |
 
 A large push runs at the speed of a checkpoint, and the small cases wait for round trips. A volume's small requests were much further from a local file's, so [those were improved](disks-through-fuse.md#keeping-a-reader-awake).
+
+## A turn of a real guest
+
+A turn with git, Python and SQLite copies about 8 MiB, and stores 0.3 to 3. It was durable after 250 ms, of which the build spent up to 100 waiting for
+[the store to show its ancestors' blocks](../layer/confirm.go), in up to twelve rounds.
+
+| How to shorten that wait | Verdict |
+|---|---|
+| Store such blocks again, unconfirmed | In a trial it was hardly faster than the next row, and tripled the upload. |
+| A worker for each batch, so that all wait at once | One round is left, and took 29 ms. Twenty workers take 80 MiB of the checkpoints' memory. |
+| **Build and upload as if the copies were there, and seal only once the store has shown them** | Chosen. The reads end during the upload. If one fails, the layer is built again the old way, and the first is released. |
+
+Timers in the agent gave these medians, in ms. All shared four cores of a busy machine. The first column is from other runs, with a larger guest, and the second from a busier minute than the third, so trust only large differences.
+
+| Step | 0.3 | With the confirmation beside the upload | And the other changes |
+|---|--:|--:|--:|
+| Capture | 56 | 55 | 37 |
+| Of that, the pause | 11 | 14 | 5 |
+| Record the working set, now beside the capture | 6 | 9 | 0 |
+| Build | 120 | 24 | 12 |
+| Hash, and add the row | 6 | 6 | 4 |
+| Upload | 47 | 47 | 34 |
+| Publish | 51 | 58 | 51 |
+| Confirm the hold and the snapshot, and record them | 11 | 18 | 9 |
+
+The other changes sync the volume after copying ahead, so that the VMM's flush finds no new file, and start the receipt's flush beside the upload. That flush took 4 ms.
+
+`benchvm -generations 1 -rounds 5 turns` gave these on a quiet machine, in three alternating runs. Each figure is the median of the same five turns.
+
+| ms | 0.3 | Now | Aim |
+|---|--:|--:|--:|
+| Until durable | 243, 250, 261 | **159, 175, 179** | 130 |
+| Until captured, in the five turns between those | | **43, 56, 57** | 40 |
+
+**Both miss their aims.** The upload and the publish are three round trips to the store, or 76 ms at the least, and the capture and the build take 50.
+
+| What could shorten it | Gain, ms | Why not yet |
+|---|--:|---|
+| The node asks about the layer while it writes its log | 25 | It is the catalog's rule that a seal comes first. |
+| Ask QEMU about its devices while copying ahead | 5 | A capture that will be refused must not change the volume. |
+| Parts of 1 MiB or less | Up to 15, above 1 MiB | Two to four times the PUTs and HEADs, and a URL for each in every pin |
+
+Nothing was changed for a GiB. It needs an upload that begins before the row has all its checksums, and less than the present 13.6 processor seconds.
+
+## Small checkpoints behind large ones
+
+Three checkpoints of a GiB took all the memory that checkpoints share, and a small one then queued behind every large one that had asked before it. Those above 64 MiB now
+first queue for three quarters of that memory. So two of a GiB run at once by default, where three did. A test shows the order, and the gain was not timed.
+
+## A suspension during an outage
+
+A suspension kept its VM paused for as long as its caller waited, which for an SDK is ten minutes. A deadline would not do, since a large upload may take any time. Nor would a look before the pause, which costs
+each suspension its round trips, and misses an outage that begins later. So one that has lasted 2 s seals an empty layer, and gives up if that takes 5 s. The limit doubles after each failure, for slow stores.
+Python and TypeScript repeat a call that is `unavailable`, so a repeat makes that trial before it pauses the VM again.
