@@ -135,16 +135,15 @@ Timers in the agent gave these medians, in ms. All shared four cores of a busy m
 
 | Step | 0.3 | With the confirmation beside the upload | And the other changes |
 |---|--:|--:|--:|
-| Capture | 56 | 55 | 37 |
+| Capture, and record the working set | 62 | 64 | 37 |
 | Of that, the pause | 11 | 14 | 5 |
-| Record the working set, now beside the capture | 6 | 9 | 0 |
 | Build | 120 | 24 | 12 |
 | Hash, and add the row | 6 | 6 | 4 |
 | Upload | 47 | 47 | 34 |
 | Publish | 51 | 58 | 51 |
 | Confirm the hold and the snapshot, and record them | 11 | 18 | 9 |
 
-The other changes sync the volume after copying ahead, so that the VMM's flush finds no new file, and start the receipt's flush beside the upload. That flush took 4 ms.
+The other changes scan for the working set beside the capture, which took 9 ms. They also sync the volume after copying ahead, so that the VMM's flush finds no new file, and start the receipt's flush beside the upload. That flush took 4 ms.
 
 `benchvm -generations 1 -rounds 5 turns` gave these on a quiet machine, in three alternating runs. Each figure is the median of the same five turns.
 
