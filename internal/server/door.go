@@ -42,6 +42,10 @@ func (r *Router) claimsOf(request any) door.Claims {
 		return r.claimsOf(req.GetRequest())
 	case *api.CreateSandboxRequest:
 		return r.claimsOfFork(req.GetName(), req)
+	case *api.CreateSandboxesRequest:
+		if len(req.GetNames()) > 0 {
+			return r.claimsOfFork(req.Names[0], req)
+		}
 	case *api.PinRequest:
 		if box := req.GetNewSandbox(); box != nil {
 			return r.claimsOfFork(box.Name, req)

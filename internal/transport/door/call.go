@@ -33,7 +33,7 @@ func stageOf(procedure string) stage {
 		api.SandboxServiceCloseSandboxProcedure, api.SandboxServiceConfirmSandboxProcedure:
 		return finishing
 	case api.RepositoryServiceAddLayersProcedure, api.PeerServiceAddForwardedProcedure, api.RepositoryServiceSetNameProcedure,
-		api.RepositoryServiceDeleteSnapshotProcedure, api.SandboxServiceDeleteSandboxProcedure:
+		api.RepositoryServiceDeleteSnapshotProcedure, api.SandboxServiceDeleteSandboxProcedure, api.SandboxServiceDeleteSandboxesProcedure:
 		return continuing
 	case api.PeerServicePlaceSandboxProcedure, api.PeerServiceOpenNewSandboxProcedure, api.PeerServiceFindSandboxProcedure:
 		return beginning // A node relays a caller's own call as one of these.
@@ -65,6 +65,10 @@ func (c Call) weight() int {
 	switch req := c.Request.(type) {
 	case *api.CreateSandboxRequest, *api.PlaceSandboxRequest, *api.OpenNewSandboxRequest:
 		return fork
+	case *api.CreateSandboxesRequest:
+		return fork * max(1, len(req.GetNames()))
+	case *api.DeleteSandboxesRequest:
+		return max(1, len(req.GetRequests()))
 	case *api.PinRequest:
 		if req.GetNewSandbox() != nil {
 			return fork

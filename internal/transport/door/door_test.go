@@ -218,3 +218,18 @@ func TestACallWhoseCallerHasGoneTakesNoTurn(t *testing.T) {
 		n.wantQuick(pinBy(Claims{}))
 	})
 }
+
+func TestACallForManySandboxesTakesTheRoomOfItsParts(t *testing.T) {
+	for _, many := range []Call{
+		{Procedure: api.SandboxServiceCreateSandboxesProcedure, Request: &api.CreateSandboxesRequest{Names: make([]string, 4)}},
+		{Procedure: api.SandboxServiceDeleteSandboxesProcedure, Request: &api.DeleteSandboxesRequest{Requests: make([]*api.DeleteSandboxRequest, roundForEachCore)}},
+	} {
+		withNode(t, func(t *testing.T, n *node) {
+			n.work(cost)
+			if !n.Admits(many) || n.Admits(pinBy(Claims{})) {
+				t.Errorf("%s has not taken one whole round", many.Procedure)
+			}
+			n.wantQuick(pinBy(Claims{}))
+		})
+	}
+}
