@@ -342,9 +342,12 @@ func (x *CreateSandboxRequest) GetCaller() *Caller {
 }
 
 type GetSandboxRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sandbox       string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // its name or its ID; only its ID finds one that is in the trash
-	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`  // set by nodes
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sandbox string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // its name or its ID; only its ID finds one that is in the trash
+	// With an ID: answer with just `id` and `deleted` if it is gone for good, or is not yours to read. `not_found` then means
+	// that this catalog has never had it, as when a salvage has gone back to before its creation.
+	OrGone        bool    `protobuf:"varint,70,opt,name=or_gone,json=orGone,proto3" json:"or_gone,omitempty"`
+	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +387,13 @@ func (x *GetSandboxRequest) GetSandbox() string {
 		return x.Sandbox
 	}
 	return ""
+}
+
+func (x *GetSandboxRequest) GetOrGone() bool {
+	if x != nil {
+		return x.OrGone
+	}
+	return false
 }
 
 func (x *GetSandboxRequest) GetCaller() *Caller {
@@ -1477,9 +1487,10 @@ const file_sandbox_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\x12\x1f\n" +
 	"\vsource_name\x18\x05 \x01(\tR\n" +
 	"sourceName\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"Z\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"s\n" +
 	"\x11GetSandboxRequest\x12\x18\n" +
-	"\asandbox\x18\x01 \x01(\tR\asandbox\x12+\n" +
+	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x17\n" +
+	"\aor_gone\x18F \x01(\bR\x06orGone\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xcc\x01\n" +
 	"\x14ListSandboxesRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +

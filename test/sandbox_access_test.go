@@ -4,9 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // filledSandbox creates a tenant's sandbox, and gives it one checkpoint.
@@ -113,4 +118,23 @@ func hostsOfSandbox(w *world, owner *tenant, original *api.Sandbox) {
 	deposed.wantRefusal(api.SandboxMoved)
 	deposed.ID = original.Id
 	deposed.wantRefusal(api.NotGranted)
+}
+
+func TestOnlyASandboxThatTheCatalogHasHadIsGone(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	ada, bob := w.newTenant(), w.newTenant()
+	box, err := ada.sdk.CreateSandbox(w.ctx, ada.namespace+"/box", client.SandboxOptions{})
+	w.check(err)
+	look := &api.GetSandboxRequest{Sandbox: box.Id, OrGone: true}
+	w.expect(!ask(w, ada.sdk.Raw().GetSandbox, look).Sandbox.Deleted, "a live sandbox to be gone")
+	foreign := ask(w, bob.sdk.Raw().GetSandbox, look).Sandbox
+	w.check(failure(ada.sdk.DeleteSandbox(w.ctx, box, client.SandboxDeletion{})))
+	gone := ask(w, ada.sdk.Raw().GetSandbox, look).Sandbox
+	w.expect(gone.Deleted && proto.Equal(gone, foreign), "a stranger to tell a live sandbox from one that is gone")
+
+	never, err := ids.ParseSandbox(box.Id)
+	w.check(err)
+	never.Serial += 1000
+	w.wantError(failure(ada.sdk.Raw().GetSandbox(w.ctx, &api.GetSandboxRequest{Sandbox: never.String(), OrGone: true})), api.NotFound)
 }

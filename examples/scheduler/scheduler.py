@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from itertools import count, cycle
 
-from tidemark import Agent, Cluster, Image, NoVm, Sandbox, TidemarkError, Volume, errors
+from tidemark import Agent, Cluster, Image, NoVm, Sandbox, TidemarkError, Volume, errors, messages
 
 # A host that is silent for this many seconds loses its sandboxes. A wrong guess costs only what it has not saved.
 PATIENCE = float(os.environ.get("TIDEMARK_PATIENCE", "30"))
@@ -165,10 +165,19 @@ class Scheduler:
         if box and (box.generation < generation_of(volume) or box.sequence < sequence_of(volume)):
             return False
         if not sequence_of(volume):
-            return box is not None or has_its_grant(volume)
+            return box is not None or (has_its_grant(volume) and self._has_had_sandbox_of(volume))
         if box and has_its_layers(volume):
             return True
         return self._knows(volume.info.snapshot)
+
+    def _has_had_sandbox_of(self, volume: Volume) -> bool:
+        """An agent takes a while to notice a salvage, but the catalog knows at once which sandboxes it has never had."""
+        opened = volume.info.sandbox
+        try:
+            self.sandboxes.service.get_sandbox(messages.GetSandboxRequest(sandbox=opened.id if opened else "", or_gone=True))
+        except errors.NotFoundError:
+            return False
+        return True
 
     def _knows(self, snapshot: str) -> bool:
         """A volume names no snapshot if its host stopped during a checkpoint."""

@@ -295,6 +295,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	a.resumeFirecrackers(background)
 	a.releaseAbandonedVMs(background)
 	go a.fs.ReleaseForgotten(ctx)
+	go a.syncInBackground(ctx)
 	a.adoptSchedules()
 	a.removeLeftovers()
 	for _, v := range a.manager.Volumes() {

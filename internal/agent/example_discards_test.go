@@ -131,7 +131,6 @@ func TestASweepKeepsTheSyncedWritesOfAForgottenSandboxAfterAReboot(t *testing.T)
 }
 
 func TestASweepKeepsAForgottenSandboxBeforeItsAgentHasNoticed(t *testing.T) {
-	bug := knownbug.Open(t, "sweep-before-the-agent-notices")
 	s := newSchedulerIn(startWorld(t, 1, withGrants, withSandboxes))
 	w, h := s.w, s.host
 	python := examplePython(h, s.credential)
@@ -143,7 +142,7 @@ func TestASweepKeepsAForgottenSandboxBeforeItsAgentHasNoticed(t *testing.T) {
 	w.startFrom(backup)
 	python("-c", failingSweep, "early")
 	if h.listed("vm") == nil {
-		bug.Fatalf("the only copy of the writes is gone")
+		t.Fatalf("the only copy of the writes is gone")
 	}
 }
 

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"unsafe"
@@ -100,5 +101,16 @@ func TestASyncOfTheWholeMountKeepsItsWrites(t *testing.T) {
 		bug.Errorf("the reboot has dropped a write that came before a successful syncfs: %s", problem)
 		return
 	}
+	h.wantRecovered(content)
+}
+
+func TestWritesThatNobodySyncsOutlastARebootAfterAWhile(t *testing.T) {
+	h, content := crashAfter(t, func(h host, model []byte) {
+		writeAndSyncTheMount(h, model)
+		h.w.eventually("the agent has synced the volume", func() bool {
+			logs, _ := filepath.Glob(filepath.Join(h.State, "volumes", "*", "*", "flushed"))
+			return len(logs) > 0
+		})
+	})
 	h.wantRecovered(content)
 }

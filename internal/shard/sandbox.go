@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -136,6 +137,10 @@ func (s *Shard) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*ap
 	}
 	return s.sandboxResponse(decide(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		box, err := sandbox.Get(&tx.View, id, readAccess(req.Caller))
+		if req.OrGone && errors.Is(err, schema.UnknownSandbox) && tx.WasIssued(tx.State, id.Serial) {
+			tx.RestsOnItself() // Its caller may discard writes, so the deletion must be one that no recovery undoes.
+			return &api.Sandbox{Id: id.String(), Deleted: true}, nil
+		}
 		return showSandbox(tx, box, err)
 	}))
 }

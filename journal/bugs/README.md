@@ -22,7 +22,7 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
-| Lost data | 101 | 96 | 5 |
+| Lost data | 101 | 97 | 4 |
 | Wrong answer | 99 | 97 | 2 |
 | Hole | 19 | 15 | 4 |
 | Hang | 95 | 88 | 7 |
@@ -54,7 +54,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | `salvage --database` read an old primary that was first in the URL. | Fixed | `TestReadingTheShardsTakesNoOldPrimary` in `internal/engine/postgres` | It asks every host, and refuses beside two primaries. | [Journal](../../journal/bugs/a-salvage-read-an-old-primary.md) |
 | Lost data | The example scheduler discarded the volumes whose work a salvage had forgotten. | Fixed | `TestASweepKeepsWhatASalvageHasForgotten` in `internal/agent` | A volume whose sandbox was purged over an hour before the sweep must be closed by hand. | [Journal](../../journal/bugs/the-example-scheduler-discarded-what-a-salvage-forgot.md) |
 | Lost data | After a salvage and a reboot, it still discarded the synced writes of a sandbox with no checkpoint. Its `sweep` and `run` also failed for good beside harmless volumes, and `drain` left synced writes behind. | Fixed | `TestASweepKeepsTheSyncedWritesOfAForgottenSandboxAfterAReboot`, `TestASweepClosesAVolumeThatARebootEmptiedDuringACheckpoint`, `TestADeposedVolumeWhoseCheckpointWasPrunedHoldsUpNoSandbox` and `TestADrainLeavesNoSyncedWritesBehind` in `internal/agent` | The recovered volume of a purged sandbox with no checkpoint must be closed by hand. | [Journal](../../journal/bugs/the-example-scheduler-kept-and-discarded-the-wrong-volumes.md) |
-| Lost data | Its `sweep` discards the writes of a forgotten sandbox with no checkpoint, if the agent has not yet noticed the salvage. | Open | `TestASweepKeepsAForgottenSandboxBeforeItsAgentHasNoticed` in `internal/agent` |  | [Journal](../../journal/bugs/the-example-scheduler-cannot-tell-a-deletion-from-a-salvage.md) |
+| Lost data | Its `sweep` discards the writes of a forgotten sandbox with no checkpoint, if the agent has not yet noticed the salvage. | Fixed | `TestASweepKeepsAForgottenSandboxBeforeItsAgentHasNoticed` in `internal/agent` |  | [Journal](../../journal/bugs/the-example-scheduler-cannot-tell-a-deletion-from-a-salvage.md) |
 | Lost data | A tool that read a VM's state hid its Firecracker, whose drive was then not synced. | Fixed | `TestAToolThatReadsAVMsStateDoesNotHideItsFirecracker` in `internal/agent` | None. | [Journal](../../journal/bugs/a-tool-hid-a-running-firecracker.md) |
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |

@@ -72,6 +72,12 @@ The first could be mended in the supervisor, but the wait falls on whoever drops
 
 So it stays out. What is left is `FUSE_HAS_SYNCFS`, which needs no block device, no DESTROY and no other type, and can use the patch's handler. It still makes `sync` wait for a stopped agent.
 
+## A bound, in 0.4
+
+An unsynced write used to stay so until a checkpoint, however long that took. The agent now looks every 15 s, and syncs each volume that has had changes and no checkpoint since the last look. That bounds the loss to about 30 s, and does not end it.
+
+Syncing at each `close` would have covered `cp` followed by `sync`. It was not built: a close would then wait for the agent, which `FOPEN_NOFLUSH` is there to prevent. The test machine's kernel still has protocol 7.46.
+
 ## Limits
 
 - A Firecracker in a PID namespace that the agent cannot see into is not recognised, and needs `Writeback`. QEMU's `cache=unsafe` drops flushes because its user has asked for that.

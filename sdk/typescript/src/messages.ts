@@ -780,6 +780,9 @@ export interface GetQuotaResponse {
 export interface GetSandboxRequest {
   /** its name or its ID; only its ID finds one that is in the trash */
   sandbox: string;
+  /** With an ID: answer with just `id` and `deleted` if it is gone for good, or is not yours to read. `not_found` then means
+   * that this catalog has never had it, as when a salvage has gone back to before its creation. */
+  orGone: boolean;
   /** set by nodes */
   caller?: Caller;
 }

@@ -716,6 +716,7 @@ const schema: Schema = {
   },
   GetSandboxRequest: {
     sandbox: { type: "string" },
+    orGone: { type: "boolean" },
     caller: { type: "Caller", shape: "optional" },
   },
   GetSnapshotRequest: {

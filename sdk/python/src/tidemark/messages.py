@@ -826,6 +826,9 @@ class GetQuotaResponse:
 class GetSandboxRequest:
     sandbox: str = ""
     """its name or its ID; only its ID finds one that is in the trash"""
+    or_gone: bool = False
+    """With an ID: answer with just `id` and `deleted` if it is gone for good, or is not yours to read. `not_found` then means
+    that this catalog has never had it, as when a salvage has gone back to before its creation."""
     caller: Caller | None = None
     """set by nodes"""
 
