@@ -2462,8 +2462,13 @@ type GetAgentStatusResponse struct {
 	Problems      []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
 	Waits         []*AgentWait           `protobuf:"bytes,350,rep,name=waits,proto3" json:"waits,omitempty"`
 	Cordoned      bool                   `protobuf:"varint,360,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeerAddress   string                 `protobuf:"bytes,55,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"` // where it serves other hosts; empty if it fetches only from the store
+	// These count stored bytes, since the server started.
+	BytesFromStore int64 `protobuf:"varint,56,opt,name=bytes_from_store,json=bytesFromStore,proto3" json:"bytes_from_store,omitempty"`
+	BytesFromPeers int64 `protobuf:"varint,57,opt,name=bytes_from_peers,json=bytesFromPeers,proto3" json:"bytes_from_peers,omitempty"`
+	BytesToPeers   int64 `protobuf:"varint,58,opt,name=bytes_to_peers,json=bytesToPeers,proto3" json:"bytes_to_peers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetAgentStatusResponse) Reset() {
@@ -2564,6 +2569,34 @@ func (x *GetAgentStatusResponse) GetCordoned() bool {
 		return x.Cordoned
 	}
 	return false
+}
+
+func (x *GetAgentStatusResponse) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *GetAgentStatusResponse) GetBytesFromStore() int64 {
+	if x != nil {
+		return x.BytesFromStore
+	}
+	return 0
+}
+
+func (x *GetAgentStatusResponse) GetBytesFromPeers() int64 {
+	if x != nil {
+		return x.BytesFromPeers
+	}
+	return 0
+}
+
+func (x *GetAgentStatusResponse) GetBytesToPeers() int64 {
+	if x != nil {
+		return x.BytesToPeers
+	}
+	return 0
 }
 
 // Something for which the agent has been waiting for five seconds or more.
@@ -2811,7 +2844,7 @@ const file_agent_proto_rawDesc = "" +
 	"\x14WarmSnapshotResponse\x12#\n" +
 	"\rfetched_bytes\x18\x01 \x01(\x03R\ffetchedBytes\x12$\n" +
 	"\x0eleft_out_bytes\x18\x02 \x01(\x03R\fleftOutBytes\"\x17\n" +
-	"\x15GetAgentStatusRequest\"\xd4\x02\n" +
+	"\x15GetAgentStatusRequest\"\xf1\x03\n" +
 	"\x16GetAgentStatusResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -2823,7 +2856,11 @@ const file_agent_proto_rawDesc = "" +
 	"\x05lacks\x18\a \x03(\tR\x05lacks\x120\n" +
 	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\x12-\n" +
 	"\x05waits\x18\xde\x02 \x03(\v2\x16.tidemark.v1.AgentWaitR\x05waits\x12\x1b\n" +
-	"\bcordoned\x18\xe8\x02 \x01(\bR\bcordoned\"R\n" +
+	"\bcordoned\x18\xe8\x02 \x01(\bR\bcordoned\x12!\n" +
+	"\fpeer_address\x187 \x01(\tR\vpeerAddress\x12(\n" +
+	"\x10bytes_from_store\x188 \x01(\x03R\x0ebytesFromStore\x12(\n" +
+	"\x10bytes_from_peers\x189 \x01(\x03R\x0ebytesFromPeers\x12$\n" +
+	"\x0ebytes_to_peers\x18: \x01(\x03R\fbytesToPeers\"R\n" +
 	"\tAgentWait\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\x03R\bwaitedMs\x12\x14\n" +

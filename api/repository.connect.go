@@ -96,6 +96,9 @@ const (
 	// RepositoryServiceListHoldsProcedure is the fully-qualified name of the RepositoryService's
 	// ListHolds RPC.
 	RepositoryServiceListHoldsProcedure = "/tidemark.v1.RepositoryService/ListHolds"
+	// RepositoryServiceFindPeersProcedure is the fully-qualified name of the RepositoryService's
+	// FindPeers RPC.
+	RepositoryServiceFindPeersProcedure = "/tidemark.v1.RepositoryService/FindPeers"
 	// RepositoryServiceTakeTicketProcedure is the fully-qualified name of the RepositoryService's
 	// TakeTicket RPC.
 	RepositoryServiceTakeTicketProcedure = "/tidemark.v1.RepositoryService/TakeTicket"
@@ -157,6 +160,7 @@ type RepositoryServiceClient interface {
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	CancelPins(context.Context, *CancelPinsRequest) (*CancelPinsResponse, error)
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
+	FindPeers(context.Context, *FindPeersRequest) (*FindPeersResponse, error)
 	TakeTicket(context.Context, *TakeTicketRequest) (*TakeTicketResponse, error)
 	AnswerRollCall(context.Context, *AnswerRollCallRequest) (*AnswerRollCallResponse, error)
 	ReturnTicket(context.Context, *ReturnTicketRequest) (*ReturnTicketResponse, error)
@@ -244,6 +248,12 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+RepositoryServiceListHoldsProcedure,
 			connect.WithSchema(repositoryServiceMethods.ByName("ListHolds")),
+			connect.WithClientOptions(opts...),
+		),
+		findPeers: connect.NewClient[FindPeersRequest, FindPeersResponse](
+			httpClient,
+			baseURL+RepositoryServiceFindPeersProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("FindPeers")),
 			connect.WithClientOptions(opts...),
 		),
 		takeTicket: connect.NewClient[TakeTicketRequest, TakeTicketResponse](
@@ -357,6 +367,7 @@ type repositoryServiceClient struct {
 	release          *connect.Client[ReleaseRequest, ReleaseResponse]
 	cancelPins       *connect.Client[CancelPinsRequest, CancelPinsResponse]
 	listHolds        *connect.Client[ListHoldsRequest, ListHoldsResponse]
+	findPeers        *connect.Client[FindPeersRequest, FindPeersResponse]
 	takeTicket       *connect.Client[TakeTicketRequest, TakeTicketResponse]
 	answerRollCall   *connect.Client[AnswerRollCallRequest, AnswerRollCallResponse]
 	returnTicket     *connect.Client[ReturnTicketRequest, ReturnTicketResponse]
@@ -459,6 +470,15 @@ func (c *repositoryServiceClient) CancelPins(ctx context.Context, req *CancelPin
 // ListHolds calls tidemark.v1.RepositoryService.ListHolds.
 func (c *repositoryServiceClient) ListHolds(ctx context.Context, req *ListHoldsRequest) (*ListHoldsResponse, error) {
 	response, err := c.listHolds.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindPeers calls tidemark.v1.RepositoryService.FindPeers.
+func (c *repositoryServiceClient) FindPeers(ctx context.Context, req *FindPeersRequest) (*FindPeersResponse, error) {
+	response, err := c.findPeers.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -621,6 +641,7 @@ type RepositoryServiceHandler interface {
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	CancelPins(context.Context, *CancelPinsRequest) (*CancelPinsResponse, error)
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
+	FindPeers(context.Context, *FindPeersRequest) (*FindPeersResponse, error)
 	TakeTicket(context.Context, *TakeTicketRequest) (*TakeTicketResponse, error)
 	AnswerRollCall(context.Context, *AnswerRollCallRequest) (*AnswerRollCallResponse, error)
 	ReturnTicket(context.Context, *ReturnTicketRequest) (*ReturnTicketResponse, error)
@@ -704,6 +725,12 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 		RepositoryServiceListHoldsProcedure,
 		svc.ListHolds,
 		connect.WithSchema(repositoryServiceMethods.ByName("ListHolds")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repositoryServiceFindPeersHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceFindPeersProcedure,
+		svc.FindPeers,
+		connect.WithSchema(repositoryServiceMethods.ByName("FindPeers")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repositoryServiceTakeTicketHandler := connect.NewUnaryHandlerSimple(
@@ -824,6 +851,8 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 			repositoryServiceCancelPinsHandler.ServeHTTP(w, r)
 		case RepositoryServiceListHoldsProcedure:
 			repositoryServiceListHoldsHandler.ServeHTTP(w, r)
+		case RepositoryServiceFindPeersProcedure:
+			repositoryServiceFindPeersHandler.ServeHTTP(w, r)
 		case RepositoryServiceTakeTicketProcedure:
 			repositoryServiceTakeTicketHandler.ServeHTTP(w, r)
 		case RepositoryServiceAnswerRollCallProcedure:
@@ -903,6 +932,10 @@ func (UnimplementedRepositoryServiceHandler) CancelPins(context.Context, *Cancel
 
 func (UnimplementedRepositoryServiceHandler) ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.ListHolds is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) FindPeers(context.Context, *FindPeersRequest) (*FindPeersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.FindPeers is not implemented"))
 }
 
 func (UnimplementedRepositoryServiceHandler) TakeTicket(context.Context, *TakeTicketRequest) (*TakeTicketResponse, error) {

@@ -5339,6 +5339,220 @@ func (x *ListNamesResponse) GetHasHidden() bool {
 	return false
 }
 
+// For agents. It lists the caller for ten minutes as a reader of some layers that it holds, and returns their
+// other readers, from which it may fetch stored bytes. The list is only a hint, and is lost with its shard's leader.
+type FindPeersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hold          string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`     // from the hold's latest renewal
+	Layers        []string               `protobuf:"bytes,3,rep,name=layers,proto3" json:"layers,omitempty"`   // of the hold's chain, and all on one shard
+	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"` // where the caller serves its cache, as HOST:PORT
+	Zone          string                 `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`       // optional
+	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`  // set by nodes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindPeersRequest) Reset() {
+	*x = FindPeersRequest{}
+	mi := &file_repository_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindPeersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindPeersRequest) ProtoMessage() {}
+
+func (x *FindPeersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindPeersRequest.ProtoReflect.Descriptor instead.
+func (*FindPeersRequest) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *FindPeersRequest) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+func (x *FindPeersRequest) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *FindPeersRequest) GetLayers() []string {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
+}
+
+func (x *FindPeersRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *FindPeersRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *FindPeersRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+type FindPeersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peers         []*HostPeer            `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`                          // up to 256 for each layer
+	Permit        []byte                 `protobuf:"bytes,2,opt,name=permit,proto3" json:"permit,omitempty"`                        // to show to them, with the caller's own certificate, for ten minutes
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`                              // the Ed25519 key that checks their permits
+	KeyAgeMs      int64                  `protobuf:"varint,4,opt,name=key_age_ms,json=keyAgeMs,proto3" json:"key_age_ms,omitempty"` // permits count their time from when the key was made
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindPeersResponse) Reset() {
+	*x = FindPeersResponse{}
+	mi := &file_repository_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindPeersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindPeersResponse) ProtoMessage() {}
+
+func (x *FindPeersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindPeersResponse.ProtoReflect.Descriptor instead.
+func (*FindPeersResponse) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *FindPeersResponse) GetPeers() []*HostPeer {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+func (x *FindPeersResponse) GetPermit() []byte {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
+}
+
+func (x *FindPeersResponse) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *FindPeersResponse) GetKeyAgeMs() int64 {
+	if x != nil {
+		return x.KeyAgeMs
+	}
+	return 0
+}
+
+type HostPeer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Layers        []uint32               `protobuf:"varint,3,rep,packed,name=layers,proto3" json:"layers,omitempty"` // which it reads, by their places in the request
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostPeer) Reset() {
+	*x = HostPeer{}
+	mi := &file_repository_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostPeer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostPeer) ProtoMessage() {}
+
+func (x *HostPeer) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostPeer.ProtoReflect.Descriptor instead.
+func (*HostPeer) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *HostPeer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *HostPeer) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *HostPeer) GetLayers() []uint32 {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
+}
+
 // Where to send a call to save a hop. It is only a hint. A reply that took the extra hop has
 // the header Tidemark-Leader, with the URL of the node that answered.
 type GetTopologyRequest struct {
@@ -5355,7 +5569,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[61]
+	mi := &file_repository_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5367,7 +5581,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[61]
+	mi := &file_repository_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5380,7 +5594,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{61}
+	return file_repository_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetTopologyRequest) GetBrief() bool {
@@ -5428,7 +5642,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[62]
+	mi := &file_repository_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5440,7 +5654,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[62]
+	mi := &file_repository_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5453,7 +5667,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{62}
+	return file_repository_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -5530,7 +5744,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[63]
+	mi := &file_repository_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5756,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[63]
+	mi := &file_repository_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5769,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{63}
+	return file_repository_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -6062,7 +6276,24 @@ const file_repository_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\v2\x11.tidemark.v1.NameR\x05names\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1d\n" +
 	"\n" +
-	"has_hidden\x18\x03 \x01(\bR\thasHidden\"\x92\x01\n" +
+	"has_hidden\x18\x03 \x01(\bR\thasHidden\"\xaf\x01\n" +
+	"\x10FindPeersRequest\x12\x12\n" +
+	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x16\n" +
+	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x88\x01\n" +
+	"\x11FindPeersResponse\x12+\n" +
+	"\x05peers\x18\x01 \x03(\v2\x15.tidemark.v1.HostPeerR\x05peers\x12\x16\n" +
+	"\x06permit\x18\x02 \x01(\fR\x06permit\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1c\n" +
+	"\n" +
+	"key_age_ms\x18\x04 \x01(\x03R\bkeyAgeMs\"P\n" +
+	"\bHostPeer\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x16\n" +
+	"\x06layers\x18\x03 \x03(\rR\x06layers\"\x92\x01\n" +
 	"\x12GetTopologyRequest\x12\x14\n" +
 	"\x05brief\x182 \x01(\bR\x05brief\x12\x16\n" +
 	"\x06shards\x183 \x03(\rR\x06shards\x12$\n" +
@@ -6102,7 +6333,7 @@ const file_repository_proto_rawDesc = "" +
 	"\tTrashMode\x12\x1a\n" +
 	"\x16TRASH_MODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15TRASH_MODE_WHILE_ROOM\x10\x01\x12\x14\n" +
-	"\x10TRASH_MODE_PURGE\x10\x022\xfe\x0f\n" +
+	"\x10TRASH_MODE_PURGE\x10\x022\xca\x10\n" +
 	"\x11RepositoryService\x12S\n" +
 	"\fRegisterHost\x12 .tidemark.v1.RegisterHostRequest\x1a!.tidemark.v1.RegisterHostResponse\x12P\n" +
 	"\vListHolders\x12\x1f.tidemark.v1.ListHoldersRequest\x1a .tidemark.v1.ListHoldersResponse\x12J\n" +
@@ -6115,7 +6346,8 @@ const file_repository_proto_rawDesc = "" +
 	"\aRelease\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12M\n" +
 	"\n" +
 	"CancelPins\x12\x1e.tidemark.v1.CancelPinsRequest\x1a\x1f.tidemark.v1.CancelPinsResponse\x12J\n" +
-	"\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12M\n" +
+	"\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12J\n" +
+	"\tFindPeers\x12\x1d.tidemark.v1.FindPeersRequest\x1a\x1e.tidemark.v1.FindPeersResponse\x12M\n" +
 	"\n" +
 	"TakeTicket\x12\x1e.tidemark.v1.TakeTicketRequest\x1a\x1f.tidemark.v1.TakeTicketResponse\x12Y\n" +
 	"\x0eAnswerRollCall\x12\".tidemark.v1.AnswerRollCallRequest\x1a#.tidemark.v1.AnswerRollCallResponse\x12S\n" +
@@ -6147,7 +6379,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                  // 0: tidemark.v1.LayerState
 	(CommandState)(0),                // 1: tidemark.v1.CommandState
@@ -6213,39 +6445,42 @@ var file_repository_proto_goTypes = []any{
 	(*GetNameResponse)(nil),          // 61: tidemark.v1.GetNameResponse
 	(*ListNamesRequest)(nil),         // 62: tidemark.v1.ListNamesRequest
 	(*ListNamesResponse)(nil),        // 63: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),       // 64: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),      // 65: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),              // 66: tidemark.v1.ErrorDetail
-	nil,                              // 67: tidemark.v1.Transfer.HeadersEntry
-	nil,                              // 68: tidemark.v1.Snapshot.LabelsEntry
-	nil,                              // 69: tidemark.v1.Terms.LabelsEntry
-	nil,                              // 70: tidemark.v1.CancelPinsResponse.HoldsEntry
-	nil,                              // 71: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                              // 72: tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	nil,                              // 73: tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	(*Settlement)(nil),               // 74: tidemark.v1.Settlement
-	(*TakeTicketRequest)(nil),        // 75: tidemark.v1.TakeTicketRequest
-	(*AnswerRollCallRequest)(nil),    // 76: tidemark.v1.AnswerRollCallRequest
-	(*ReturnTicketRequest)(nil),      // 77: tidemark.v1.ReturnTicketRequest
-	(*ConfirmGroupRequest)(nil),      // 78: tidemark.v1.ConfirmGroupRequest
-	(*TakeTicketResponse)(nil),       // 79: tidemark.v1.TakeTicketResponse
-	(*AnswerRollCallResponse)(nil),   // 80: tidemark.v1.AnswerRollCallResponse
-	(*ReturnTicketResponse)(nil),     // 81: tidemark.v1.ReturnTicketResponse
-	(*ConfirmGroupResponse)(nil),     // 82: tidemark.v1.ConfirmGroupResponse
+	(*FindPeersRequest)(nil),         // 64: tidemark.v1.FindPeersRequest
+	(*FindPeersResponse)(nil),        // 65: tidemark.v1.FindPeersResponse
+	(*HostPeer)(nil),                 // 66: tidemark.v1.HostPeer
+	(*GetTopologyRequest)(nil),       // 67: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),      // 68: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),              // 69: tidemark.v1.ErrorDetail
+	nil,                              // 70: tidemark.v1.Transfer.HeadersEntry
+	nil,                              // 71: tidemark.v1.Snapshot.LabelsEntry
+	nil,                              // 72: tidemark.v1.Terms.LabelsEntry
+	nil,                              // 73: tidemark.v1.CancelPinsResponse.HoldsEntry
+	nil,                              // 74: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                              // 75: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                              // 76: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(*Settlement)(nil),               // 77: tidemark.v1.Settlement
+	(*TakeTicketRequest)(nil),        // 78: tidemark.v1.TakeTicketRequest
+	(*AnswerRollCallRequest)(nil),    // 79: tidemark.v1.AnswerRollCallRequest
+	(*ReturnTicketRequest)(nil),      // 80: tidemark.v1.ReturnTicketRequest
+	(*ConfirmGroupRequest)(nil),      // 81: tidemark.v1.ConfirmGroupRequest
+	(*TakeTicketResponse)(nil),       // 82: tidemark.v1.TakeTicketResponse
+	(*AnswerRollCallResponse)(nil),   // 83: tidemark.v1.AnswerRollCallResponse
+	(*ReturnTicketResponse)(nil),     // 84: tidemark.v1.ReturnTicketResponse
+	(*ConfirmGroupResponse)(nil),     // 85: tidemark.v1.ConfirmGroupResponse
 }
 var file_repository_proto_depIdxs = []int32{
 	3,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	5,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	67, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	70, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
 	5,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
 	11, // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
 	10, // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	74, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
-	68, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	77, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
+	71, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
 	11, // 9: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
 	9,  // 10: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
-	69, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	72, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
 	1,  // 12: tidemark.v1.RegisterHostRequest.command:type_name -> tidemark.v1.CommandState
 	6,  // 13: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
 	18, // 14: tidemark.v1.HeartbeatRequest.credential:type_name -> tidemark.v1.HeartbeatCredential
@@ -6264,8 +6499,8 @@ var file_repository_proto_depIdxs = []int32{
 	7,  // 27: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
 	4,  // 28: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
 	27, // 29: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	74, // 30: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
-	70, // 31: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
+	77, // 30: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
+	73, // 31: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
 	7,  // 32: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
 	3,  // 33: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
 	12, // 34: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
@@ -6273,80 +6508,84 @@ var file_repository_proto_depIdxs = []int32{
 	4,  // 36: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
 	12, // 37: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
 	4,  // 38: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	71, // 39: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	74, // 39: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
 	9,  // 40: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
 	46, // 41: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
 	12, // 42: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
 	8,  // 43: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	47, // 44: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	74, // 45: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
+	77, // 45: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
 	12, // 46: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
 	2,  // 47: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
 	49, // 48: tidemark.v1.DeleteSnapshotResponse.uncited_refusal:type_name -> tidemark.v1.DeletionRefusal
 	8,  // 49: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	8,  // 50: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	4,  // 51: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	72, // 52: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	75, // 52: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
 	8,  // 53: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
 	57, // 54: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	73, // 55: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	13, // 56: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	15, // 57: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	17, // 58: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	20, // 59: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	22, // 60: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
-	25, // 61: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	29, // 62: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	32, // 63: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	34, // 64: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
-	36, // 65: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	75, // 66: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
-	76, // 67: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
-	77, // 68: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
-	78, // 69: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
-	38, // 70: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	40, // 71: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	42, // 72: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	44, // 73: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	48, // 74: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	51, // 75: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
-	53, // 76: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	55, // 77: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	58, // 78: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	60, // 79: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	62, // 80: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	64, // 81: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	14, // 82: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	16, // 83: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	19, // 84: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	21, // 85: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	23, // 86: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
-	26, // 87: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	30, // 88: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	33, // 89: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	35, // 90: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
-	37, // 91: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	79, // 92: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
-	80, // 93: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
-	81, // 94: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
-	82, // 95: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
-	39, // 96: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	41, // 97: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	43, // 98: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	45, // 99: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	50, // 100: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	52, // 101: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
-	54, // 102: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	56, // 103: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	59, // 104: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	61, // 105: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	63, // 106: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	65, // 107: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	82, // [82:108] is the sub-list for method output_type
-	56, // [56:82] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	12, // 55: tidemark.v1.FindPeersRequest.caller:type_name -> tidemark.v1.Caller
+	66, // 56: tidemark.v1.FindPeersResponse.peers:type_name -> tidemark.v1.HostPeer
+	76, // 57: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	13, // 58: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	15, // 59: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	17, // 60: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	20, // 61: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	22, // 62: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
+	25, // 63: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	29, // 64: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	32, // 65: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	34, // 66: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
+	36, // 67: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	64, // 68: tidemark.v1.RepositoryService.FindPeers:input_type -> tidemark.v1.FindPeersRequest
+	78, // 69: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
+	79, // 70: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
+	80, // 71: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
+	81, // 72: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
+	38, // 73: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	40, // 74: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	42, // 75: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	44, // 76: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	48, // 77: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	51, // 78: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	53, // 79: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	55, // 80: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	58, // 81: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	60, // 82: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	62, // 83: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	67, // 84: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	14, // 85: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	16, // 86: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	19, // 87: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	21, // 88: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	23, // 89: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
+	26, // 90: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	30, // 91: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	33, // 92: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	35, // 93: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
+	37, // 94: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	65, // 95: tidemark.v1.RepositoryService.FindPeers:output_type -> tidemark.v1.FindPeersResponse
+	82, // 96: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
+	83, // 97: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
+	84, // 98: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
+	85, // 99: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
+	39, // 100: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	41, // 101: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	43, // 102: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	45, // 103: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	50, // 104: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	52, // 105: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	54, // 106: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	56, // 107: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	59, // 108: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	61, // 109: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	63, // 110: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	68, // 111: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	85, // [85:112] is the sub-list for method output_type
+	58, // [58:85] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -6369,7 +6608,7 @@ func file_repository_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   71,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -174,6 +174,7 @@ var mayCall = map[protoreflect.Name]string{
 	"TakeTicket":     "admin host",
 	"Pin":            "admin host",
 	"GetHold":        "admin host",
+	"FindPeers":      "admin host",
 	"Release":        "admin host",
 	"CancelPins":     "admin host",
 	"ListHolds":      "admin host",

@@ -113,6 +113,10 @@ func (r *Router) Release(ctx context.Context, req *api.ReleaseRequest) (*api.Rel
 	return call(ctx, r, to, (*mux.Client).Release, req)
 }
 
+func (r *Router) FindPeers(ctx context.Context, req *api.FindPeersRequest) (*api.FindPeersResponse, error) {
+	return call(ctx, r, shardOf(cmp.Or(req.GetLayers()...)), (*mux.Client).FindPeers, req)
+}
+
 func (r *Router) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.ListHoldsResponse, error) {
 	return call(ctx, r, anyShard, (*mux.Client).ListHolds, req)
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/life"
+	"github.com/tidemark/tidemark/internal/agent/peers"
 	"github.com/tidemark/tidemark/internal/agent/resume"
 	"github.com/tidemark/tidemark/internal/agent/supervisor"
 	"github.com/tidemark/tidemark/internal/agent/vm"
@@ -92,6 +93,12 @@ type Options struct {
 	// See journal/bugs/a-volumes-zeros-passed-for-unchanged.md.
 	ShowHoles bool
 
+	// Peers says how this host and others fetch from each other. With no address, it fetches only from the store.
+	//
+	// The stores then send a popular layer about once, and not once for each host. It is off because the agent cannot
+	// know at which address the other hosts may reach it. Set it wherever they can. See journal/fetching-from-peers.md.
+	Peers peers.Options
+
 	Client *client.Client
 	Log    *slog.Logger
 }
@@ -107,6 +114,7 @@ type agent struct {
 	captures  *vmm.Allowance
 	trackers  vmm.Trackers
 	cores     *resume.IdleMeter
+	peers     *peers.Swarm
 	kinds     atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
 
 	importRoom importRoom
@@ -177,6 +185,7 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 	}
 	a := &agent{Options: o, began: time.Now(), captures: vmm.NewAllowance(captureBytes), ready: make(chan struct{})}
 	a.cores = resume.NewIdleMeter()
+	a.peers = peers.New(o.Peers, o.Log)
 	a.importing = make(chan struct{}, importsAtOnce)
 	stopCalls, err := a.listen()
 	if err != nil {
@@ -262,6 +271,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 		a.Log.Warn("cannot find the mount's device, so no VM can be captured", "error", err)
 	}
 	go a.followHolder(ctx)
+	go a.peers.Serve(ctx, a.layers, &a.health)
 	a.prefetcher = a.newPrefetcher()
 	a.fs = volumefs.New(a.manager, volumefs.Options{
 		Mount: a.Mount, Device: a.device, Group: a.Group, Disk: a.State, StateFile: vmm.StateFile, ShowHoles: a.ShowHoles,
@@ -313,7 +323,7 @@ func (a *agent) adoptVolumes(ctx context.Context, from supervisor.Inheritance, h
 	var err error
 	a.layers, err = cache.Open(a.Cache, cache.Options{
 		DiskBytes: a.CacheBytes, MemoryBytes: a.MemoryBytes / 8, IndexBytes: a.MemoryBytes / 8,
-		IsBusy: a.cores.IsBusy, Log: a.Log,
+		IsBusy: a.cores.IsBusy, Peers: a.peers, Log: a.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the cache: %w", err)

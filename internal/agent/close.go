@@ -129,6 +129,9 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 	ctx, cancel := context.WithTimeout(ctx, releaseGrace)
 	defer cancel()
 	a.prefetcher.Forget(v)
+	if chain := v.Chain(); chain != nil {
+		a.peers.Join(chain.Source) // the sandbox's next host can then get the layers that were made here
+	}
 	a.fs.Remove(v)
 	err := v.Close(ctx)
 	if err == nil {

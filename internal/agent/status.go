@@ -45,6 +45,9 @@ func (a *agent) GetAgentStatus(context.Context, *api.GetAgentStatusRequest) (*ap
 		status.Holder = a.life.Host().ID()
 		status.Volumes = int32(len(a.manager.Volumes()))
 		status.Lacks = a.lacks()
+		shared := a.peers.Stats()
+		status.PeerAddress, status.BytesFromStore = a.Peers.Address, a.layers.Stats().FetchedBytes
+		status.BytesFromPeers, status.BytesToPeers = shared.FetchedBytes, shared.ServedBytes
 	}
 	return status, nil
 }
@@ -196,12 +199,15 @@ func (a *agent) lacks() []string {
 }
 
 var (
-	problemsMetric = prometheus.NewDesc("tidemark_agent_problems", "The agent's present problems, by kind.", []string{"kind"}, nil)
-	requestsMetric = prometheus.NewDesc("tidemark_agent_store_requests_total", "Reads that were sent to the store.", nil, nil)
-	fetchedMetric  = prometheus.NewDesc("tidemark_agent_fetched_bytes_total", "Bytes that were asked of the store.", nil, nil)
-	wrongMetric    = prometheus.NewDesc("tidemark_agent_wrong_reads_total", "Reads from the cache or the store that failed their check, and were made again.", nil, nil)
-	volumesMetric  = prometheus.NewDesc("tidemark_agent_volumes", "The volumes that are open.", nil, nil)
-	dirtyMetric    = prometheus.NewDesc("tidemark_agent_dirty_bytes", "Bytes of volumes that were changed since their last checkpoints.", nil, nil)
+	problemsMetric  = prometheus.NewDesc("tidemark_agent_problems", "The agent's present problems, by kind.", []string{"kind"}, nil)
+	requestsMetric  = prometheus.NewDesc("tidemark_agent_store_requests_total", "Reads that were sent to the store.", nil, nil)
+	fetchedMetric   = prometheus.NewDesc("tidemark_agent_fetched_bytes_total", "Bytes that were asked of the store.", nil, nil)
+	wrongMetric     = prometheus.NewDesc("tidemark_agent_wrong_reads_total", "Reads from the cache, another host or the store that failed their check, and were made again.", nil, nil)
+	fromPeersMetric = prometheus.NewDesc("tidemark_agent_peer_fetched_bytes_total", "Bytes that other hosts have sent.", nil, nil)
+	toPeersMetric   = prometheus.NewDesc("tidemark_agent_peer_served_bytes_total", "Bytes that were sent to other hosts.", nil, nil)
+	shunnedMetric   = prometheus.NewDesc("tidemark_agent_peer_failures_total", "Times that another host was set aside as dead, slow or wrong.", nil, nil)
+	volumesMetric   = prometheus.NewDesc("tidemark_agent_volumes", "The volumes that are open.", nil, nil)
+	dirtyMetric     = prometheus.NewDesc("tidemark_agent_dirty_bytes", "Bytes of volumes that were changed since their last checkpoints.", nil, nil)
 )
 
 func (a *agent) metricsHandler() http.Handler {
@@ -224,6 +230,10 @@ func (a *agent) collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(requestsMetric, prometheus.CounterValue, float64(stats.Requests))
 		metrics <- prometheus.MustNewConstMetric(fetchedMetric, prometheus.CounterValue, float64(stats.FetchedBytes))
 		metrics <- prometheus.MustNewConstMetric(wrongMetric, prometheus.CounterValue, float64(stats.WrongReads))
+		shared := a.peers.Stats()
+		metrics <- prometheus.MustNewConstMetric(fromPeersMetric, prometheus.CounterValue, float64(shared.FetchedBytes))
+		metrics <- prometheus.MustNewConstMetric(toPeersMetric, prometheus.CounterValue, float64(shared.ServedBytes))
+		metrics <- prometheus.MustNewConstMetric(shunnedMetric, prometheus.CounterValue, float64(shared.Failures))
 		for _, v := range a.manager.Volumes() {
 			volumes++
 			dirty += float64(v.Status().DirtyBytes)

@@ -18,9 +18,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/internal/agent"
 	"github.com/tidemark/tidemark/internal/agent/supervisor"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 var agentCommand = &cobra.Command{
@@ -49,6 +51,7 @@ type agentFlags struct {
 
 func init() {
 	f := &agentFlags{Options: agent.Options{CacheBytes: 16 << 30, MemoryBytes: 1 << 30, FillRate: 128 << 20}}
+	f.Peers.Rate = 512 << 20
 	flags := agentCommand.Flags()
 	flags.StringVar(&f.Mount, "mount", "", "the `directory` in which volumes appear")
 	flags.StringVar(&f.State, "state", "", "a `directory` on a local disk, for the socket and for writes that are in no checkpoint yet")
@@ -56,6 +59,9 @@ func init() {
 	flags.Var((*byteSize)(&f.CacheBytes), "cache-size", "the most that the cache takes on disk")
 	flags.Var((*byteSize)(&f.MemoryBytes), "max-memory", "the most memory that the agent takes")
 	flags.Var((*byteSize)(&f.FillRate), "fill-rate", "how much memory of resumed VMs is fetched in the background each second, on average; 0 turns that off")
+	flags.StringVar(&f.Peers.Address, "peer-address", "", "fetch from other hosts too, and serve them at this `HOST:PORT`, which they must be able to reach")
+	flags.Var((*byteSize)(&f.Peers.Rate), "peer-rate", "the most that is sent to other hosts each second")
+	flags.StringVar(&f.Peers.Zone, "zone", "", "fetch first from the other hosts that give this `name`")
 	flags.IntVar(&f.Nice, "nice", -10, "the nice `value` of the server, for which VMs wait; 0 leaves it as it is")
 	flags.StringVar(&f.Host, "host", "", "the `name` to register under (default: the credential's, or the hostname)")
 	flags.StringVar(&f.group, "group", "", "let this `group` enter the mount, and so use every volume")
@@ -117,10 +123,34 @@ func (f *agentFlags) complete() error {
 	if err != nil {
 		return err
 	}
+	if err := f.resolvePeers(); err != nil {
+		return err
+	}
 	f.Client = f.cluster.Client
 	if f.Host == "" {
 		f.Host, err = f.cluster.machineName()
 	}
+	return err
+}
+
+func (f *agentFlags) resolvePeers() (err error) {
+	if f.Peers.Address == "" {
+		return nil
+	}
+	if err := api.CheckPeer(f.Peers.Address, f.Peers.Zone); err != nil {
+		return fmt.Errorf("--peer-address: %w", err)
+	}
+	if f.Peers.Rate < 1<<20 {
+		return errors.New("--peer-rate must be at least 1MiB; to serve nothing, leave out --peer-address")
+	}
+	who := f.cluster.who
+	if who == nil {
+		return nil
+	}
+	if who.Role != certs.Host {
+		return errors.New("--peer-address needs a credential from `tidemark certs issue host`, by which other hosts know this one")
+	}
+	f.Peers.Credential, err = certs.Load(cmp.Or(f.cluster.credentialFile, os.Getenv("TIDEMARK_CREDENTIAL")))
 	return err
 }
 

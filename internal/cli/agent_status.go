@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,10 @@ func init() {
 		}
 		a.row("server", status.ServerPid)
 		a.row("memory", byteCount(status.ResidentBytes))
+		a.row("fetched", byteCount(status.BytesFromStore)+" from the store")
+		if status.PeerAddress != "" {
+			a.row("peers", fmt.Sprintf("%s fetched, and %s served at %s", byteCount(status.BytesFromPeers), byteCount(status.BytesToPeers), status.PeerAddress))
+		}
 		for _, lack := range status.Lacks {
 			a.row("\n" + lack)
 		}

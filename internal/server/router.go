@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/security/proof"
 	"github.com/tidemark/tidemark/internal/server/auth"
+	"github.com/tidemark/tidemark/internal/server/readers"
 	"github.com/tidemark/tidemark/internal/server/status"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/store"
@@ -57,6 +58,7 @@ type Local struct {
 	Commands   *hosts.Commands // only on shard 0
 	Stalls     task.Stalls     // of the shard's tasks
 
+	readers    readers.Board
 	shipping   batch.Waits[*ownership.Attempt]
 	knownRoute atomic.Pointer[groupRoute]
 }

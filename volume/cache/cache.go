@@ -64,7 +64,9 @@ type Options struct {
 	NoHedging bool
 	// IsBusy reports whether the host's cores are full, and must be quick. The default says no.
 	IsBusy func() bool
-	Log    *slog.Logger
+	// Peers, if set, are asked before the store.
+	Peers Peers
+	Log   *slog.Logger
 }
 
 // A Cache is safe for concurrent use.
@@ -87,6 +89,9 @@ func Open(dir string, o Options) (*Cache, error) {
 	o.Log = cmp.Or(o.Log, slog.Default())
 	o.MemoryBytes = max(0, cmp.Or(o.MemoryBytes, DefaultMemoryBytes))
 	o.ReadAhead = cmp.Or(o.ReadAhead, DefaultReadAhead)
+	if o.Peers == nil {
+		o.Peers = noPeers{}
+	}
 	if o.IsBusy == nil {
 		o.IsBusy = func() bool { return false }
 	}

@@ -20,7 +20,7 @@ const (
 // A Chain reads the files of a held chain through a Cache. It is safe for
 // concurrent use, and needs no closing.
 type Chain struct {
-	*source
+	*Source
 	layers *layer.Chain
 	files  map[string]*file
 }
@@ -39,6 +39,7 @@ func (c *Cache) OpenChain(ctx context.Context, hold layer.Source) (*Chain, error
 // OpenChainWith is OpenChain with a key, or another budget. It sets o.Pool itself.
 func (c *Cache) OpenChainWith(ctx context.Context, hold layer.Source, o layer.OpenOptions) (*Chain, error) {
 	s := c.newSource(hold)
+	c.options.Peers.Join(s)
 	o.Pool = c.indexes
 	layers, err := layer.OpenWith(ctx, s, o)
 	if err != nil {
@@ -59,8 +60,8 @@ func (c *Chain) Extend(ctx context.Context, hold layer.Source, built *layer.Obje
 	return newChain(s, layers), nil
 }
 
-func newChain(s *source, layers *layer.Chain) *Chain {
-	c := &Chain{source: s, layers: layers, files: map[string]*file{}}
+func newChain(s *Source, layers *layer.Chain) *Chain {
+	c := &Chain{Source: s, layers: layers, files: map[string]*file{}}
 	for _, image := range layers.Images() {
 		c.files[image.Name] = &file{image: image}
 	}
@@ -78,34 +79,34 @@ func (c *Chain) find(name string) (*file, error) {
 	return f, nil
 }
 
-// A source is a hold as package layer sees it through the cache.
-type source struct {
+// A Source is a hold as package layer sees it through the cache.
+type Source struct {
 	cache   *Cache
 	hold    layer.Source
 	objects []object
 }
 
-func (c *Cache) newSource(hold layer.Source) *source {
-	s := &source{cache: c, hold: hold}
+func (c *Cache) newSource(hold layer.Source) *Source {
+	s := &Source{cache: c, hold: hold}
 	for i, l := range hold.Chain() {
-		s.objects = append(s.objects, object{id: objectIDOf(l), size: l.Spec.Size, hold: hold, place: i})
+		s.objects = append(s.objects, object{id: objectIDOf(l), layer: l.Id, size: l.Spec.Size, hold: hold, place: i})
 	}
 	return s
 }
 
 // Chain implements layer.Source.
-func (s *source) Chain() []*api.Layer { return s.hold.Chain() }
+func (s *Source) Chain() []*api.Layer { return s.hold.Chain() }
 
 // EncryptionKey implements layer.KeyedSource.
-func (s *source) EncryptionKey() []byte { return layer.KeyOf(s.hold).Bytes() }
+func (s *Source) EncryptionKey() []byte { return layer.KeyOf(s.hold).Bytes() }
 
 // ReadRange implements layer.Source.
-func (s *source) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
+func (s *Source) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
 	return s.ReadVerified(ctx, i, p, offset, nil)
 }
 
 // ReadVerified implements layer.RetryingSource.
-func (s *source) ReadVerified(ctx context.Context, i int, p []byte, offset int64, verify func() error) error {
+func (s *Source) ReadVerified(ctx context.Context, i int, p []byte, offset int64, verify func() error) error {
 	w := s.want(i, span{offset, offset + int64(len(p))}, needed)
 	s.cache.fetcher.guesses.reading(w.object.id, w.span)
 	return s.cache.getWithRetries(ctx, w, p, verify)
@@ -117,7 +118,7 @@ func (s span) widened(unit, limit int64) span {
 }
 
 // want describes a request for some bytes of layer i.
-func (s *source) want(i int, wanted span, priority Priority) want {
+func (s *Source) want(i int, wanted span, priority Priority) want {
 	w := want{object: &s.objects[i], span: wanted, priority: priority, timeout: firstTimeout}
 	if priority != needed {
 		return w

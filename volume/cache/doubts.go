@@ -42,7 +42,7 @@ func (d *doubts) note(id objectID, err error) {
 }
 
 // Doubts implements layer.DoubtingSource.
-func (s *source) Doubts(i int) bool {
+func (s *Source) Doubts(i int) bool {
 	d := &s.cache.doubts
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -38,6 +38,7 @@ var errNoGuess = errors.New("the host is too strained to guess")
 // An object is a layer, and the hold through which it can be read.
 type object struct {
 	id    objectID
+	layer string // its ID in the catalog
 	size  int64
 	hold  layer.Source
 	place int // its position in the hold's chain
@@ -56,8 +57,10 @@ type want struct {
 	timeout  time.Duration // the timeout of the requests that it causes
 	// guessed means that the bytes which no reader waits for are a guess, and are left out if the host cannot afford one.
 	guessed bool
-	// fresh means not to use the bytes that are already cached, because they have proved wrong.
+	// fresh means to take the bytes only from the store, because those at hand have proved wrong.
 	fresh bool
+	// viaPeers means to ask other hosts first.
+	viaPeers bool
 	// alone means not to wait for another chain's request, because one of those has failed.
 	alone bool
 }
@@ -75,6 +78,7 @@ type fetch struct {
 	object *object
 	span
 	started time.Time
+	fresh   bool // all its bytes come from the store
 	done    chan struct{}
 	data    []byte
 	err     error
@@ -82,8 +86,9 @@ type fetch struct {
 	retired chan struct{}
 
 	// These are guarded by the fetcher's lock.
-	finished bool
-	hedges   []*fetch
+	finished  bool
+	asksPeers bool
+	hedges    []*fetch
 }
 
 type pageID struct {
@@ -99,6 +104,7 @@ type fetcher struct {
 	link    *link
 	guesses *guesses
 	isBusy  func() bool
+	peers   Peers
 
 	ctx     context.Context // ends at close
 	cancel  context.CancelFunc
@@ -121,7 +127,7 @@ func newFetcher(d *disk, recentLimit int64, o Options) *fetcher {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &fetcher{
 		disk: d, window: newStoreWindow(), ctx: ctx, cancel: cancel, pages: map[pageID]*fetch{}, recentLimit: recentLimit,
-		slots: newSlots(l), link: l, guesses: newGuesses(), isBusy: o.IsBusy,
+		slots: newSlots(l), link: l, guesses: newGuesses(), isBusy: o.IsBusy, peers: o.Peers,
 		hedging: hedging{enabled: !o.NoHedging, credit: firstHedgeCredit}, unwritten: map[*fetch]bool{},
 	}
 }
@@ -175,6 +181,7 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 	if !slices.ContainsFunc(marks, isMissing) {
 		return nil, nil
 	}
+	w.viaPeers = !w.fresh && f.peers.Shares(ctx, w.object.layer, w.priority != needed)
 	f.window.admit(ctx, w.priority)
 	// A slot is held only to start requests, and not to wait for those of others.
 	room, err := f.slots.acquire(ctx, w.object.id, w.priority, min(w.size(), w.priority.requestSize()))
@@ -213,6 +220,7 @@ func (f *fetcher) claim(w want, firstPage int64, marks []byte) ([]*fetch, error)
 		i := page - firstPage
 		return i >= 0 && i < int64(len(marks)) && isMissing(marks[i]) && f.find(w, page) == nil
 	}
+	endsStripe := func(page int64) bool { return w.viaPeers && page*pageSize%StripeSize == 0 }
 	mostPages := cmp.Or(w.longest, w.priority.requestSize()) / pageSize
 	var fetches []*fetch
 	for page := w.firstPage(); page < w.firstPage()+w.pages(); page++ {
@@ -222,10 +230,10 @@ func (f *fetcher) claim(w want, firstPage int64, marks []byte) ([]*fetch, error)
 		if unclaimed(page) {
 			from := page
 			to := page + 1
-			for to-from < mostPages && unclaimed(to) {
+			for to-from < mostPages && !endsStripe(to) && unclaimed(to) {
 				to++
 			}
-			for to-from < mostPages && unclaimed(from-1) {
+			for to-from < mostPages && !endsStripe(from) && unclaimed(from-1) {
 				from--
 			}
 			started := f.start(w, from, to-from)
@@ -248,6 +256,8 @@ func (f *fetcher) find(w want, page int64) *fetch {
 	case found == nil:
 	case found.finished && (w.fresh || found.err != nil):
 		return nil
+	case w.fresh && !found.fresh:
+		return nil
 	case !found.finished && w.alone && found.object != w.object:
 		return nil
 	}
@@ -257,6 +267,7 @@ func (f *fetcher) find(w want, page int64) *fetch {
 // start makes a request for some pages. The caller holds the lock.
 func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
 	next := &fetch{object: w.object, started: time.Now(), done: make(chan struct{}), retired: make(chan struct{})}
+	next.fresh, next.asksPeers = w.fresh, w.viaPeers
 	next.span = span{firstPage * pageSize, min(w.object.size, (firstPage+pages)*pageSize)}
 	for page := range pages {
 		f.pages[pageID{w.object.id, firstPage + page}] = next
@@ -284,7 +295,7 @@ func (f *fetcher) run(r *fetch, w want) {
 		return
 	}
 	part := data[lacking.start-r.start : lacking.end-r.start]
-	err := f.download(f.ctx, w, part, lacking.start)
+	err := f.obtain(r, w, part, lacking.start)
 	f.finish(r, data, err)
 	// The readers have their bytes already, so a slow disk does not hold them up.
 	if err == nil {

@@ -36,8 +36,8 @@ func (h *hedging) due(size int64, waited time.Duration) bool {
 }
 
 // await waits for the fetch first, and returns a finished fetch that has either failed or has the
-// part of first that w wants. If first is slow, only that part is requested again, through w's own
-// hold. So a page fault whose page is in a slow prefetch does not wait for the whole prefetch.
+// part of first that w wants. If first is slow, only that part is requested again, from the store and through
+// w's own hold. So a page fault whose page is in a slow prefetch does not wait for the whole prefetch.
 func (f *fetcher) await(ctx context.Context, first *fetch, w want) (*fetch, error) {
 	var second *fetch
 	var secondDone chan struct{}
@@ -79,6 +79,7 @@ func (f *fetcher) hedge(first *fetch, w want) *fetch {
 	}
 	f.hedging.credit -= size
 	f.counts.Hedges++
+	w.fresh = first.fresh // others may come to share the hedge
 	second := f.start(w, part.firstPage(), part.pages())
 	first.hedges = append(first.hedges, second)
 	return second

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -17,16 +18,18 @@ const (
 	Background
 	// needed is for bytes that a reader is waiting for.
 	needed
+	// relayed is for bytes that another host is waiting for.
+	relayed
 )
 
 // admitBelow gives, for each priority, the number of taken slots below which a request of that
 // priority may start. Slots taken by any priority count. So reads never wait for prefetches to end,
 // and background work starts only while the more urgent work leaves room.
-var admitBelow = [...]int{Background: 128, Soon: 256, needed: 1024}
+var admitBelow = [...]int{Background: 128, Soon: 256, relayed: 384, needed: 1024}
 
 // fullLinkBelow gives the bytes under way below which a prefetch may start while the link is full.
 // More would arrive no sooner, and reads would queue behind them.
-var fullLinkBelow = [...]int64{Background: 1 << 20, Soon: 6 << 20}
+var fullLinkBelow = [...]int64{Background: 1 << 20, Soon: 6 << 20, relayed: math.MaxInt64}
 
 const (
 	// After stallTime, a request no longer counts against the prefetches of other layers.
@@ -80,6 +83,11 @@ func newSlots(l *link) *slots { return &slots{link: l, layers: map[objectID]tall
 
 // acquire takes room for a request once its priority may have some.
 func (s *slots) acquire(ctx context.Context, object objectID, p Priority, size int64) (*slot, error) {
+	if p == relayed {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, relayPatience)
+		defer cancel()
+	}
 	wanted := &slot{object: object, priority: p, load: loadOf(size), granted: make(chan struct{})}
 	s.mu.Lock()
 	s.waiting[p] = append(s.waiting[p], wanted)
@@ -161,7 +169,7 @@ func (s *slots) count(object objectID, change func(*tally)) {
 // grant admits the waiters that have room, the most urgent and then the oldest first.
 func (s *slots) grant() {
 	isFull := s.link.isFull()
-	for _, p := range [...]Priority{needed, Soon, Background} {
+	for _, p := range [...]Priority{needed, relayed, Soon, Background} {
 		// This saves looking through thousands of prefetches.
 		if p != needed && !fits(s.total.all.minus(s.total.stalled), p, isFull) {
 			continue

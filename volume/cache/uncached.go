@@ -9,10 +9,10 @@ import (
 )
 
 // An uncached source shows what the store has now. It neither reads nor fills the cache, whose copy may be the only good one.
-type uncached struct{ of *source }
+type uncached struct{ of *Source }
 
 // Uncached implements layer.RetryingSource.
-func (s *source) Uncached() layer.Source { return uncached{s} }
+func (s *Source) Uncached() layer.Source { return uncached{s} }
 
 // Chain implements layer.Source.
 func (u uncached) Chain() []*api.Layer { return u.of.Chain() }

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math/big"
 	"os"
@@ -175,4 +176,22 @@ func (c *Credential) verifyCaller(s tls.ConnectionState) error {
 		_, err = s.PeerCertificates[0].Verify(options)
 	}
 	return err
+}
+
+// HostsTLS returns the configuration with which a host serves other hosts, and calls them. Each end accepts only
+// a host of the same authority. A host's certificate names no address, so any host will do.
+func (c *Credential) HostsTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate(), nil },
+		ClientAuth:           tls.RequireAnyClientCert,
+		InsecureSkipVerify:   true, // VerifyConnection takes its place
+		VerifyConnection: func(s tls.ConnectionState) error {
+			if len(s.PeerCertificates) == 0 || IdentityOf(s.PeerCertificates[0]).Role != Host {
+				return errors.New("the other end is not a host")
+			}
+			return c.verifyCaller(s)
+		},
+	}
 }

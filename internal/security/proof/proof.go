@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash"
 	"sync"
 	"time"
@@ -96,12 +97,15 @@ func (s *Signer) open(hold ids.Hold, proof []byte) ([]int64, error) {
 		numbers = append(numbers, number)
 		body = body[n:]
 	}
-	// The absolute value is used so that a signer whose clock was far ahead cannot have made a
-	// proof that lasts for ever.
-	if s.now().Sub(time.Unix(numbers[0], 0)).Abs() > Life {
+	if s.age(numbers) > Life {
 		return nil, ErrExpired
 	}
 	return numbers, nil
+}
+
+// age is an absolute value, so that a signer whose clock was far ahead cannot have made a proof that lasts for ever.
+func (s *Signer) age(numbers []int64) time.Duration {
+	return s.now().Sub(time.Unix(numbers[0], 0)).Abs()
 }
 
 // numbersPerLayer is how many of a proof's numbers describe one layer.
@@ -123,9 +127,17 @@ func (s *Signer) CheckBearer(hold ids.Hold, proof []byte, machine string) error 
 
 // Check returns the chain that a proof was signed for, without its kinds and checksums.
 func (s *Signer) Check(hold ids.Hold, proof []byte) ([]schema.Entry, error) {
+	return s.CheckRecent(hold, proof, Life)
+}
+
+// CheckRecent is Check for a proof that must have been signed within some time.
+func (s *Signer) CheckRecent(hold ids.Hold, proof []byte, within time.Duration) ([]schema.Entry, error) {
 	numbers, err := s.open(hold, proof)
 	if err != nil {
 		return nil, err
+	}
+	if s.age(numbers) > within {
+		return nil, fmt.Errorf("the proof is more than %v old", within)
 	}
 	var chain []schema.Entry
 	var serial uint64

@@ -30,6 +30,10 @@ func (g *Guard) getsOwnHold(ctx context.Context, who *certs.Identity, req *api.G
 	return nil
 }
 
+func (g *Guard) findsPeersOfOwnHold(ctx context.Context, who *certs.Identity, req *api.FindPeersRequest) error {
+	return g.getsOwnHold(ctx, who, &api.GetHoldRequest{Hold: req.Hold, Proof: req.Proof})
+}
+
 // pinsAsOwnHolder is asOwnHolder, and also removes a lost hold that the caller could not renew. That is no
 // error, because a retry must get its first answer even after the proof has expired.
 func (g *Guard) pinsAsOwnHolder(ctx context.Context, who *certs.Identity, req *api.PinRequest) error {

@@ -68,6 +68,7 @@ var holderRules = map[string]rule{
 var hostRules = map[string]rule{
 	api.RepositoryServiceGetSnapshotProcedure:  ruleFor((*Guard).getsHeldSnapshot),
 	api.RepositoryServiceGetNameProcedure:      ruleFor((*Guard).getsHeldName),
+	api.RepositoryServiceFindPeersProcedure:    ruleFor((*Guard).findsPeersOfOwnHold),
 	api.SandboxServiceCreateSandboxProcedure:   (*Guard).needsNoGrant,
 	api.SandboxServiceGetSandboxProcedure:      (*Guard).needsNoGrant,
 	api.RepositoryServiceGetTopologyProcedure:  always,
@@ -166,6 +167,8 @@ func setCaller(request any, who *certs.Identity) {
 	case *api.PinRequest:
 		req.Caller = callerOf(who)
 	case *api.GetHoldRequest:
+		req.Caller = callerOf(who)
+	case *api.FindPeersRequest:
 		req.Caller = callerOf(who)
 	case *api.AddLayersRequest:
 		req.Caller = callerOf(who)

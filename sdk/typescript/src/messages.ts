@@ -641,6 +641,33 @@ export interface FenceHostsRequest {
 export interface FenceHostsResponse {
 }
 
+/** For agents. It lists the caller for ten minutes as a reader of some layers that it holds, and returns their
+ * other readers, from which it may fetch stored bytes. The list is only a hint, and is lost with its shard's leader. */
+export interface FindPeersRequest {
+  hold: string;
+  /** from the hold's latest renewal */
+  proof: Uint8Array;
+  /** of the hold's chain, and all on one shard */
+  layers: string[];
+  /** where the caller serves its cache, as HOST:PORT */
+  address: string;
+  /** optional */
+  zone: string;
+  /** set by nodes */
+  caller?: Caller;
+}
+
+export interface FindPeersResponse {
+  /** up to 256 for each layer */
+  peers: HostPeer[];
+  /** to show to them, with the caller's own certificate, for ten minutes */
+  permit: Uint8Array;
+  /** the Ed25519 key that checks their permits */
+  key: Uint8Array;
+  /** permits count their time from when the key was made */
+  keyAgeMs: number;
+}
+
 /** A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on. */
 export interface Firecracker {
   /** the absolute path of its API socket */
@@ -667,6 +694,12 @@ export interface GetAgentStatusResponse {
   problems: Problem[];
   waits: AgentWait[];
   cordoned: boolean;
+  /** where it serves other hosts; empty if it fetches only from the store */
+  peerAddress: string;
+  /** These count stored bytes, since the server started. */
+  bytesFromStore: number;
+  bytesFromPeers: number;
+  bytesToPeers: number;
 }
 
 /** Tells any caller how the node has identified it. */
@@ -910,6 +943,13 @@ export interface Holder {
   beat: bigint;
   /** absent if the fence agent did it, or the cluster has no credentials */
   fencedBy?: Actor;
+}
+
+export interface HostPeer {
+  address: string;
+  zone: string;
+  /** which it reads, by their places in the request */
+  layers: number[];
 }
 
 export interface ImageSource {

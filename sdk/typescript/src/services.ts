@@ -156,6 +156,10 @@ export class RepositoryService {
     return decode(schema, "ListHoldsResponse", await this.transport.call("/tidemark.v1.RepositoryService/ListHolds", request, options));
   }
 
+  async findPeers(request: Init<messages.FindPeersRequest>, options?: CallOptions): Promise<messages.FindPeersResponse> {
+    return decode(schema, "FindPeersResponse", await this.transport.call("/tidemark.v1.RepositoryService/FindPeers", request, options));
+  }
+
   async takeTicket(request: Init<messages.TakeTicketRequest>, options?: CallOptions): Promise<messages.TakeTicketResponse> {
     return decode(schema, "TakeTicketResponse", await this.transport.call("/tidemark.v1.RepositoryService/TakeTicket", request, options));
   }
@@ -637,6 +641,20 @@ const schema: Schema = {
   },
   FenceHostsResponse: {
   },
+  FindPeersRequest: {
+    hold: { type: "string" },
+    proof: { type: "Uint8Array" },
+    layers: { type: "string", shape: "list" },
+    address: { type: "string" },
+    zone: { type: "string" },
+    caller: { type: "Caller", shape: "optional" },
+  },
+  FindPeersResponse: {
+    peers: { type: "HostPeer", shape: "list" },
+    permit: { type: "Uint8Array" },
+    key: { type: "Uint8Array" },
+    keyAgeMs: { type: "number" },
+  },
   Firecracker: {
     socket: { type: "string" },
     directory: { type: "string" },
@@ -654,6 +672,10 @@ const schema: Schema = {
     problems: { type: "Problem", shape: "list" },
     waits: { type: "AgentWait", shape: "list" },
     cordoned: { type: "boolean" },
+    peerAddress: { type: "string" },
+    bytesFromStore: { type: "number" },
+    bytesFromPeers: { type: "number" },
+    bytesToPeers: { type: "number" },
   },
   GetCallerRequest: {
   },
@@ -790,6 +812,11 @@ const schema: Schema = {
     notYetHeard: { type: "boolean" },
     beat: { type: "bigint" },
     fencedBy: { type: "Actor", shape: "optional" },
+  },
+  HostPeer: {
+    address: { type: "string" },
+    zone: { type: "string" },
+    layers: { type: "number", shape: "list" },
   },
   ImageSource: {
     source: { type: "string" },

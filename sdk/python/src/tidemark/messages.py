@@ -671,6 +671,35 @@ class FenceHostsResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class FindPeersRequest:
+    """For agents. It lists the caller for ten minutes as a reader of some layers that it holds, and returns their
+    other readers, from which it may fetch stored bytes. The list is only a hint, and is lost with its shard's leader."""
+    hold: str = ""
+    proof: builtins.bytes = b""
+    """from the hold's latest renewal"""
+    layers: list[str] = field(default_factory=list)
+    """of the hold's chain, and all on one shard"""
+    address: str = ""
+    """where the caller serves its cache, as HOST:PORT"""
+    zone: str = ""
+    """optional"""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class FindPeersResponse:
+    peers: list[HostPeer] = field(default_factory=list)
+    """up to 256 for each layer"""
+    permit: builtins.bytes = b""
+    """to show to them, with the caller's own certificate, for ten minutes"""
+    key: builtins.bytes = b""
+    """the Ed25519 key that checks their permits"""
+    key_age_ms: int = 0
+    """permits count their time from when the key was made"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class Firecracker:
     """A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on."""
     socket: str = ""
@@ -700,6 +729,12 @@ class GetAgentStatusResponse:
     problems: list[Problem] = field(default_factory=list)
     waits: list[AgentWait] = field(default_factory=list)
     cordoned: bool = False
+    peer_address: str = ""
+    """where it serves other hosts; empty if it fetches only from the store"""
+    bytes_from_store: int = 0
+    """These count stored bytes, since the server started."""
+    bytes_from_peers: int = 0
+    bytes_to_peers: int = 0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -965,6 +1000,14 @@ class Holder:
     """the highest that its heartbeats are known to have carried"""
     fenced_by: Actor | None = None
     """absent if the fence agent did it, or the cluster has no credentials"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class HostPeer:
+    address: str = ""
+    zone: str = ""
+    layers: list[int] = field(default_factory=list)
+    """which it reads, by their places in the request"""
 
 
 @dataclass(frozen=True, kw_only=True)

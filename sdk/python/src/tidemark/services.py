@@ -124,6 +124,9 @@ class RepositoryService:
     def list_holds(self, request: messages.ListHoldsRequest, *, timeout: float | None = None) -> messages.ListHoldsResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/ListHolds", request, messages.ListHoldsResponse, timeout)
 
+    def find_peers(self, request: messages.FindPeersRequest, *, timeout: float | None = None) -> messages.FindPeersResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/FindPeers", request, messages.FindPeersResponse, timeout)
+
     def take_ticket(self, request: messages.TakeTicketRequest, *, timeout: float | None = None) -> messages.TakeTicketResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/TakeTicket", request, messages.TakeTicketResponse, timeout)
 
