@@ -46,9 +46,11 @@ func runLocal(args []string) {
 	lists := map[string][]string{
 		"nodes":  plugIn(1, *nodes, p.LinkMiB),
 		"stores": plugIn(2, *stores, p.StoreLinkMiB),
-		"hosts":  plugIn(3, p.Hosts, p.LinkMiB),
+		"hosts":  plugIn(hostsSubnet, p.Hosts, p.LinkMiB),
 	}
-	common := []string{"-key", key, "-out", out, "-start", fmt.Sprint(int64(now()) + *startup)}
+	p.Start = int64(now()) + *startup
+	go cutLinks(p)
+	common := []string{"-key", key, "-out", out, "-start", fmt.Sprint(p.Start)}
 	for name, addresses := range lists {
 		common = append(common, "-"+name, strings.Join(addresses, ","))
 	}
@@ -77,6 +79,23 @@ func runIsolated(address string, flags []string) {
 	}
 }
 
+const hostsSubnet = 3
+
+func portOf(subnet, machine int) string { return fmt.Sprintf("port%d-%d", subnet, machine) }
+
+// cutLinks makes some hosts fall silent in the fan-out, as if they had lost their power.
+func cutLinks(p *plan) {
+	set := func(state string) {
+		for i := p.Hosts - p.Cut + 1; i <= p.Hosts; i++ {
+			execute("ip", "link", "set", portOf(hostsSubnet, i), state)
+		}
+	}
+	sleepUntil(p.startOf("fanout") + 1)
+	set("down")
+	sleepUntil(p.startOf("step1"))
+	set("up")
+}
+
 func makeSwitch() {
 	must(0, os.MkdirAll("/run/netns", 0o755))
 	must(0, syscall.Mount("tmpfs", "/run/netns", "tmpfs", 0, ""))
@@ -87,7 +106,7 @@ func makeSwitch() {
 func plugIn(subnet, count int, mibPerSecond float64) (addresses []string) {
 	limit := []string{"root", "tbf", "rate", fmt.Sprintf("%.0fbps", mibPerSecond*mib), "burst", "512kb", "latency", "20ms"}
 	for i := 1; i <= count; i++ {
-		address, port := fmt.Sprintf("10.0.%d.%d", subnet, i), fmt.Sprintf("port%d-%d", subnet, i)
+		address, port := fmt.Sprintf("10.0.%d.%d", subnet, i), portOf(subnet, i)
 		execute("ip", "netns", "add", address)
 		execute("ip", "link", "add", "name", port, "up", "master", "switch", "type", "veth", "peer", "name", "eth0", "netns", address)
 		execute("ip", "-n", address, "address", "add", address+"/16", "dev", "eth0")

@@ -86,9 +86,10 @@ type fetch struct {
 	retired chan struct{}
 
 	// These are guarded by the fetcher's lock.
-	finished  bool
-	asksPeers bool
-	hedges    []*fetch
+	finished   bool
+	asksPeers  bool
+	isRefunded bool
+	hedges     []*fetch
 }
 
 type pageID struct {
@@ -181,7 +182,8 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 	if !slices.ContainsFunc(marks, isMissing) {
 		return nil, nil
 	}
-	w.viaPeers = !w.fresh && f.peers.Shares(ctx, w.object.layer, w.priority != needed)
+	readers := f.peers.Readers(ctx, w.object.layer, w.priority != needed)
+	w.viaPeers = readers > 0 && !w.fresh
 	f.window.admit(ctx, w.priority)
 	// A slot is held only to start requests, and not to wait for those of others.
 	room, err := f.slots.acquire(ctx, w.object.id, w.priority, min(w.size(), w.priority.requestSize()))
@@ -189,11 +191,14 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 		return nil, err
 	}
 	defer f.slots.release(room)
-	if w.guessed && !f.mayGuess() {
-		if w.priority != needed {
+	if w.guessed && (readers >= crowd || f.isStrained()) {
+		hasCredit := f.guesses.hasCredit()
+		if w.priority != needed && !hasCredit {
 			return nil, errNoGuess
 		}
-		w.around = span{}
+		if w.priority != needed || !hasCredit {
+			w.around = span{}
+		}
 	}
 	if w.priority != needed && !w.fresh {
 		marks = f.disk.read(w.object.id, w.span, p) // look again, because the wait may have been long

@@ -20,6 +20,8 @@ const (
 	usedReward = 1.5
 	// Each byte that a reader waits for earns missReward, so that guessing is tried again.
 	missReward = 0.25
+	// A layer with a crowd of other readers is guessed at only on credit too. They have most of it a millisecond away, and each guess costs two hosts.
+	crowd = 2
 	// maxCredit bounds the credit, and the debt.
 	maxCredit = 4 << 20
 	// maxRemembered is how many windows with unused guesses are remembered, at least. That is 2 GiB.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/store/hedge"
+	"github.com/tidemark/tidemark/layer"
 )
 
 const (
@@ -22,6 +23,16 @@ type hedging struct {
 	enabled bool
 	credit  int64 // in bytes
 	times   hedge.Transfers
+	// earnedAt is when earnByTime last gave credit.
+	earnedAt time.Time
+}
+
+// earnByTime gives a chunk's worth of credit each second. A host that fetches from its peers earns little from the store.
+func (h *hedging) earnByTime() {
+	if time.Since(h.earnedAt) >= time.Second {
+		h.earnedAt = time.Now()
+		h.credit = min(maxHedgeCredit, h.credit+layer.ChunkSize+2*pageSize)
+	}
 }
 
 func (h *hedging) observe(size int64, took time.Duration) {
@@ -50,6 +61,7 @@ func (f *fetcher) await(ctx context.Context, first *fetch, w want) (*fetch, erro
 		case <-first.done:
 			return first, nil
 		case <-secondDone:
+			f.noteWin(first, second)
 			return second, nil
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
@@ -59,6 +71,16 @@ func (f *fetcher) await(ctx context.Context, first *fetch, w want) (*fetch, erro
 		if second != nil {
 			secondDone = second.done
 		}
+	}
+}
+
+// noteWin gives a hedge's credit back if the store has been much quicker than a peer. So a slow peer costs each read one hedge.
+func (f *fetcher) noteWin(first, second *fetch) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if first.asksPeers && second.err == nil && !second.isRefunded && 2*time.Since(second.started) < time.Since(first.started) {
+		second.isRefunded = true
+		f.hedging.credit = min(maxHedgeCredit, f.hedging.credit+second.pages()*pageSize)
 	}
 }
 
@@ -74,6 +96,12 @@ func (f *fetcher) hedge(first *fetch, w want) *fetch {
 		}
 	}
 	size := part.pages() * pageSize
+	if first.asksPeers {
+		if w.priority != needed { // the hedges of a whole fleet would all go to one store
+			return nil
+		}
+		f.hedging.earnByTime()
+	}
 	if first.finished || f.ctx.Err() != nil || !f.hedging.due(size, time.Since(first.started)) {
 		return nil
 	}

@@ -16,6 +16,8 @@ const (
 	quickestLife = 5 * time.Minute
 	// Each request has a weight of one in latenessWeight, so the stragglers of a healthy store do not add up to half.
 	latenessWeight = 8
+	// leastOverdue keeps a straggler or two from passing for a queue.
+	leastOverdue = 3
 	// The link counts as tight for tightFactor times as long as it has been full, but for no more than longestTight from then.
 	// If guesses were free as soon as it had room, they would fill it again, and keep every read late. If they always
 	// waited that long, the working set of a lone VM would keep them from its first command.
@@ -31,7 +33,50 @@ type link struct {
 	lateness   float64 // the moving share of requests that were late
 	fullUntil  time.Time
 	tightUntil time.Time
+	// underWay counts the requests that have neither ended nor stalled, and overdue those of them that are late already.
+	underWay, overdue int
 }
+
+// allowed returns after how long a request is late. The caller holds the lock.
+func (l *link) allowed(size int64) time.Duration {
+	return 2*l.quickest + queueAllowance + time.Duration(size)*time.Second/slowStream
+}
+
+// expect counts a request as under way until end is called. Behind a long queue no request ends for
+// seconds, and the host would go on guessing if it learnt only from those that have.
+func (l *link) expect(size int64) (end func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.quickestAt.IsZero() {
+		return func() {}
+	}
+	l.underWay++
+	hasEnded, overdue := false, 0
+	late := time.AfterFunc(l.allowed(size), func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if !hasEnded {
+			overdue = 1
+			l.overdue++
+		}
+	})
+	forget := sync.OnceFunc(func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		hasEnded = true
+		l.underWay--
+		l.overdue -= overdue
+	})
+	stalled := time.AfterFunc(stallTime, forget)
+	return func() {
+		late.Stop()
+		stalled.Stop()
+		forget()
+	}
+}
+
+// isBackedUp reports whether most requests under way are late. The caller holds the lock.
+func (l *link) isBackedUp() bool { return l.overdue >= leastOverdue && 2*l.overdue > l.underWay }
 
 // observeStore takes the time of a request that the store has served.
 func (l *link) observeStore(size int64, took time.Duration) {
@@ -48,7 +93,7 @@ func (l *link) observe(size int64, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	late := 0.0
-	if took > 2*l.quickest+queueAllowance+time.Duration(size)*time.Second/slowStream {
+	if took > l.allowed(size) {
 		late = 1
 	}
 	l.lateness += (late - l.lateness) / latenessWeight
@@ -66,12 +111,12 @@ func (l *link) observe(size int64, took time.Duration) {
 func (l *link) isFull() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Now().Before(l.fullUntil)
+	return l.isBackedUp() || time.Now().Before(l.fullUntil)
 }
 
 // isTight reports whether the link is full, or has lately been.
 func (l *link) isTight() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Now().Before(l.tightUntil)
+	return l.isBackedUp() || time.Now().Before(l.tightUntil)
 }

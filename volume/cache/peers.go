@@ -20,8 +20,8 @@ const MinShared = window
 type Peers interface {
 	// Join is told of each chain that is being opened. It must not wait.
 	Join(s *Source)
-	// Shares reports whether other hosts read a layer. If that is being asked and patient is set, it waits a little for the answer.
-	Shares(ctx context.Context, layer string, patient bool) bool
+	// Readers returns how many other hosts read a layer. If that is being asked and patient is set, it waits a little for the answer.
+	Readers(ctx context.Context, layer string, patient bool) int
 	// Fetch fills p, which lies within one stripe, or reports that the caller should ask the store.
 	Fetch(ctx context.Context, layer string, p []byte, offset int64) (filled bool)
 	// Suspect says that some bytes of a layer, which peers may have given, were wrong.
@@ -87,6 +87,7 @@ func (f *fetcher) fetchesOf(id objectID, s span) []*fetch {
 
 // obtain fills p for a fetch, from another host if it can, and otherwise from the store.
 func (f *fetcher) obtain(r *fetch, w want, p []byte, offset int64) error {
+	defer f.link.expect(int64(len(p)))()
 	if w.viaPeers {
 		began := time.Now()
 		filled := f.peers.Fetch(f.ctx, w.object.layer, p, offset)
@@ -105,6 +106,6 @@ func (f *fetcher) obtain(r *fetch, w want, p []byte, offset int64) error {
 type noPeers struct{}
 
 func (noPeers) Join(*Source)                                      {}
-func (noPeers) Shares(context.Context, string, bool) bool         { return false }
+func (noPeers) Readers(context.Context, string, bool) int         { return 0 }
 func (noPeers) Fetch(context.Context, string, []byte, int64) bool { return false }
 func (noPeers) Suspect(string, int64, int64)                      {}

@@ -20,8 +20,9 @@ const (
 	beatInterval = 100 * time.Millisecond
 	silence      = 500 * time.Millisecond
 	// sendPatience is how long a peer may take to send the bytes once it has them, and relayPatience how long for everything.
-	sendPatience  = time.Second
-	relayPatience = 3 * time.Second
+	// The latter is long, because if the store is the slow one, all who gave up would add to its load. Reads hedge meanwhile.
+	sendPatience  = 2 * time.Second
+	relayPatience = 10 * time.Second
 	// maxTries is how many peers are asked for some bytes, at most.
 	maxTries = 4
 
@@ -29,7 +30,7 @@ const (
 	silentPause  = time.Second
 	slowPause    = 5 * time.Second
 	wrongPause   = 15 * time.Second
-	passivePause = time.Second
+	passivePause = 200 * time.Millisecond // it may be about to open another volume
 )
 
 var (
@@ -74,7 +75,7 @@ func (s *Swarm) Fetch(ctx context.Context, layer string, p []byte, offset int64)
 	}
 	stripe := offset / cache.StripeSize
 	var tried []*member
-	for began := time.Now(); len(tried) < maxTries && time.Since(began) < 2*silence; {
+	for began := time.Now(); len(tried) < maxTries && time.Since(began) < 2*s.silence; {
 		to, relay, permit := s.choose(g, stripe, tried)
 		if to == nil {
 			return false
@@ -135,10 +136,10 @@ func (s *Swarm) get(ctx context.Context, from *peer, path, permit string, p []by
 			err = context.Cause(ctx)
 		}
 	}()
-	silent := time.AfterFunc(silence, func() { cancel(errSilent) })
+	silent := time.AfterFunc(s.silence, func() { cancel(errSilent) })
 	defer silent.Stop()
 	onBeat := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		silent.Reset(silence)
+		silent.Reset(s.silence)
 		return nil
 	}}
 	scheme := "https://"
@@ -162,7 +163,7 @@ func (s *Swarm) get(ctx context.Context, from *peer, path, permit string, p []by
 		return errWrong
 	}
 	silent.Stop()
-	slow := time.AfterFunc(sendPatience, func() { cancel(errSlow) })
+	slow := time.AfterFunc(s.sendPatience, func() { cancel(errSlow) })
 	defer slow.Stop()
 	_, err = io.ReadFull(resp.Body, p)
 	return err

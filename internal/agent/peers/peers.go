@@ -57,6 +57,8 @@ type Swarm struct {
 	log  *slog.Logger
 	self *peer
 	http *http.Client
+	// Tests lengthen these, so that no peer passes for dead on a busy machine.
+	silence, sendPatience time.Duration
 
 	fetched, served, failures atomic.Int64
 
@@ -88,7 +90,10 @@ type group struct {
 
 // New returns a Swarm that shares no layer yet.
 func New(o Options, log *slog.Logger) *Swarm {
-	return &Swarm{o: o, log: log, self: newPeer(o.Address), http: newClient(o.Credential), groups: map[string]*group{}, peers: map[string]*peer{}}
+	return &Swarm{
+		o: o, log: log, self: newPeer(o.Address), http: newClient(o.Credential), silence: silence, sendPatience: sendPatience,
+		groups: map[string]*group{}, peers: map[string]*peer{},
+	}
 }
 
 // Stats count from New on.
@@ -239,16 +244,19 @@ func (s *Swarm) refresh(g *group) {
 	}
 }
 
-// Shares implements cache.Peers.
-func (s *Swarm) Shares(ctx context.Context, layer string, patient bool) bool {
+// Readers implements cache.Peers.
+func (s *Swarm) Readers(ctx context.Context, layer string, patient bool) int {
 	g := s.groupOf(ctx, layer, patient)
 	if g == nil {
-		return false
+		return 0
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.refresh(g)
-	return len(g.members) > 0 && time.Since(g.answeredAt) < permit.Life
+	if time.Since(g.answeredAt) > permit.Life {
+		return 0
+	}
+	return len(g.members)
 }
 
 // groupOf returns the group of a layer, or nil. If patient, it waits a little for the first answer about the layer.

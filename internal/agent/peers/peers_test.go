@@ -129,6 +129,7 @@ func (f *fleet) startHost() *host {
 	log := slog.New(slog.DiscardHandler)
 	o := Options{Address: listener.Addr().String(), Rate: 1 << 30, Credential: f.issue(certs.Host, "host")}
 	h := &host{fleet: f, Swarm: New(o, log)}
+	h.silence, h.sendPatience = relayPatience, relayPatience
 	var err error
 	h.cache, err = cache.Open(f.TempDir(), cache.Options{Peers: h.Swarm, NoHedging: true, Log: log})
 	f.check(err)
@@ -176,15 +177,9 @@ func (h *host) readAll() {
 	}
 }
 
-// wantSent allows for the indexes, and for peers that this machine has held up for so long that they passed for dead.
-func (f *fleet) wantSent(copies float64, hosts ...*host) {
+// wantSent allows for the indexes.
+func (f *fleet) wantSent(copies float64) {
 	f.Helper()
-	for _, h := range hosts {
-		if h.Stats().Failures > 0 {
-			f.Log("a peer was held up, so the store's bytes are not checked")
-			return
-		}
-	}
 	if sent := float64(f.sent.Load()) / fileSize; sent > copies+0.1 {
 		f.Errorf("the store sent the layer %.2f times", sent)
 	}
@@ -204,17 +199,15 @@ func TestTheStoreSendsALayerOnceToACrowd(t *testing.T) {
 		reading.Go(h.readAll)
 	}
 	reading.Wait()
-	f.wantSent(1, hosts...)
+	f.wantSent(1)
 }
 
 func TestTheStoreSendsALayerOnceToHostsThatComeOneByOne(t *testing.T) {
 	f := newFleet(t)
-	var hosts []*host
 	for range 5 {
-		hosts = append(hosts, f.startHost())
-		hosts[len(hosts)-1].readAll()
+		f.startHost().readAll()
 	}
-	f.wantSent(1, hosts...)
+	f.wantSent(1)
 }
 
 func TestAHostWithNoHoldGivesWhatItHasAndTheStoreTheRest(t *testing.T) {
@@ -224,7 +217,7 @@ func TestAHostWithNoHoldGivesWhatItHasAndTheStoreTheRest(t *testing.T) {
 	last.isReleased.Store(true)
 	next := f.startHost()
 	next.readAll()
-	f.wantSent(1.2, next)
+	f.wantSent(1.2)
 }
 
 func TestDeadAndSilentPeersCostOnlyTime(t *testing.T) {
@@ -235,6 +228,7 @@ func TestDeadAndSilentPeersCostOnlyTime(t *testing.T) {
 	silent := f.listen().Addr().String()
 	f.board.Load().Join(layerID, readers.Reader{Machine: silent, Address: silent})
 	h := f.startHost()
+	h.silence = silence
 	h.readAll()
 	if stats := h.Stats(); stats.Failures != 2 || stats.FetchedBytes != 0 {
 		t.Errorf("two dead peers gave %+v", stats)

@@ -113,8 +113,7 @@ func (h *server) serveLayer(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "give an offset and a length that lie within one MiB of the layer", http.StatusBadRequest)
 		return
 	}
-	// It gives up a little before the caller does, who would take this host for slow when it is the store.
-	ctx, cancel := context.WithTimeout(r.Context(), relayPatience-silence)
+	ctx, cancel := context.WithTimeout(r.Context(), relayPatience+silence)
 	defer cancel()
 	stopBeating := beat(w)
 	data, release, status := h.read(ctx, g, offset, length, query.Get("relay") == "true")
@@ -124,7 +123,7 @@ func (h *server) serveLayer(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer release()
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendPatience)) // without it, WriteTimeout frees the buffer
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(h.sendPatience)) // without it, WriteTimeout frees the buffer
 	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 	w.Header().Set("Content-Type", "application/octet-stream")
 	sent, _ := w.Write(data) // the caller notices a failure
