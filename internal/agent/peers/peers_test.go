@@ -38,8 +38,9 @@ type fleet struct {
 	layer        *api.Layer
 	board        atomic.Pointer[readers.Board]
 	authority    string
-	sent         atomic.Int64 // by the store
-	damage       atomic.Int64 // reports of it
+	silence      time.Duration // of the hosts that are started
+	sent         atomic.Int64  // by the store
+	damage       atomic.Int64  // reports of it
 }
 
 func (f *fleet) check(err error) {
@@ -50,7 +51,7 @@ func (f *fleet) check(err error) {
 }
 
 func newFleet(t *testing.T) *fleet {
-	f := &fleet{T: t, file: make([]byte, fileSize), authority: t.TempDir()}
+	f := &fleet{T: t, file: make([]byte, fileSize), authority: t.TempDir(), silence: relayPatience}
 	f.board.Store(&readers.Board{})
 	f.check(certs.Init(f.authority))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(f.file)
@@ -129,7 +130,7 @@ func (f *fleet) startHost() *host {
 	log := slog.New(slog.DiscardHandler)
 	o := Options{Address: listener.Addr().String(), Rate: 1 << 30, Credential: f.issue(certs.Host, "host")}
 	h := &host{fleet: f, Swarm: New(o, log)}
-	h.silence, h.sendPatience = relayPatience, relayPatience
+	h.Swarm.silence, h.sendPatience = f.silence, relayPatience
 	var err error
 	h.cache, err = cache.Open(f.TempDir(), cache.Options{Peers: h.Swarm, NoHedging: true, Log: log})
 	f.check(err)
@@ -227,8 +228,8 @@ func TestDeadAndSilentPeersCostOnlyTime(t *testing.T) {
 	dead.stopServing()
 	silent := f.listen().Addr().String()
 	f.board.Load().Join(layerID, readers.Reader{Machine: silent, Address: silent})
+	f.silence = silence
 	h := f.startHost()
-	h.silence = silence
 	h.readAll()
 	if stats := h.Stats(); stats.Failures != 2 || stats.FetchedBytes != 0 {
 		t.Errorf("two dead peers gave %+v", stats)
@@ -260,10 +261,10 @@ func TestOnlyTheStoreConfirmsBytes(t *testing.T) {
 	f := newFleet(t)
 	f.startHost().readAll()
 	h := f.startHost()
-	before := f.sent.Load()
+	before, fromPeers := f.sent.Load(), h.Stats().FetchedBytes
 	f.check(h.chain.Uncached().ReadRange(t.Context(), 0, make([]byte, 4096), 0))
-	if f.sent.Load() != before+4096 || h.Stats().FetchedBytes != 0 {
-		t.Errorf("the store sent %d bytes, and peers %d", f.sent.Load()-before, h.Stats().FetchedBytes)
+	if f.sent.Load() != before+4096 || h.Stats().FetchedBytes != fromPeers {
+		t.Errorf("the store sent %d bytes, and peers %d", f.sent.Load()-before, h.Stats().FetchedBytes-fromPeers)
 	}
 }
 
