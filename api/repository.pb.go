@@ -5427,7 +5427,8 @@ func (x *FindPeersRequest) GetCaller() *Caller {
 
 type FindPeersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Peers         []*HostPeer            `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`                          // up to 256 for each layer
+	Peers         []*HostPeer            `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
+	Readers       []*LayerReaders        `protobuf:"bytes,5,rep,name=readers,proto3" json:"readers,omitempty"`                      // for each layer of the request
 	Permit        []byte                 `protobuf:"bytes,2,opt,name=permit,proto3" json:"permit,omitempty"`                        // to show to them, with the caller's own certificate, for ten minutes
 	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`                              // the Ed25519 key that checks their permits
 	KeyAgeMs      int64                  `protobuf:"varint,4,opt,name=key_age_ms,json=keyAgeMs,proto3" json:"key_age_ms,omitempty"` // permits count their time from when the key was made
@@ -5472,6 +5473,13 @@ func (x *FindPeersResponse) GetPeers() []*HostPeer {
 	return nil
 }
 
+func (x *FindPeersResponse) GetReaders() []*LayerReaders {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
+}
+
 func (x *FindPeersResponse) GetPermit() []byte {
 	if x != nil {
 		return x.Permit
@@ -5497,7 +5505,6 @@ type HostPeer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	Layers        []uint32               `protobuf:"varint,3,rep,packed,name=layers,proto3" json:"layers,omitempty"` // which it reads, by their places in the request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5546,9 +5553,46 @@ func (x *HostPeer) GetZone() string {
 	return ""
 }
 
-func (x *HostPeer) GetLayers() []uint32 {
+type LayerReaders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peers         []uint32               `protobuf:"varint,1,rep,packed,name=peers,proto3" json:"peers,omitempty"` // up to 256 places in the reply's `peers`, the earliest reader first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LayerReaders) Reset() {
+	*x = LayerReaders{}
+	mi := &file_repository_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LayerReaders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LayerReaders) ProtoMessage() {}
+
+func (x *LayerReaders) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[64]
 	if x != nil {
-		return x.Layers
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LayerReaders.ProtoReflect.Descriptor instead.
+func (*LayerReaders) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *LayerReaders) GetPeers() []uint32 {
+	if x != nil {
+		return x.Peers
 	}
 	return nil
 }
@@ -5569,7 +5613,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[64]
+	mi := &file_repository_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5581,7 +5625,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[64]
+	mi := &file_repository_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5594,7 +5638,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{64}
+	return file_repository_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetTopologyRequest) GetBrief() bool {
@@ -5642,7 +5686,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[65]
+	mi := &file_repository_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5654,7 +5698,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[65]
+	mi := &file_repository_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5667,7 +5711,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{65}
+	return file_repository_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -5744,7 +5788,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[66]
+	mi := &file_repository_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5756,7 +5800,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[66]
+	mi := &file_repository_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5769,7 +5813,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{66}
+	return file_repository_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -6283,17 +6327,19 @@ const file_repository_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x88\x01\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xbd\x01\n" +
 	"\x11FindPeersResponse\x12+\n" +
-	"\x05peers\x18\x01 \x03(\v2\x15.tidemark.v1.HostPeerR\x05peers\x12\x16\n" +
+	"\x05peers\x18\x01 \x03(\v2\x15.tidemark.v1.HostPeerR\x05peers\x123\n" +
+	"\areaders\x18\x05 \x03(\v2\x19.tidemark.v1.LayerReadersR\areaders\x12\x16\n" +
 	"\x06permit\x18\x02 \x01(\fR\x06permit\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1c\n" +
 	"\n" +
-	"key_age_ms\x18\x04 \x01(\x03R\bkeyAgeMs\"P\n" +
+	"key_age_ms\x18\x04 \x01(\x03R\bkeyAgeMs\"8\n" +
 	"\bHostPeer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x16\n" +
-	"\x06layers\x18\x03 \x03(\rR\x06layers\"\x92\x01\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\"$\n" +
+	"\fLayerReaders\x12\x14\n" +
+	"\x05peers\x18\x01 \x03(\rR\x05peers\"\x92\x01\n" +
 	"\x12GetTopologyRequest\x12\x14\n" +
 	"\x05brief\x182 \x01(\bR\x05brief\x12\x16\n" +
 	"\x06shards\x183 \x03(\rR\x06shards\x12$\n" +
@@ -6379,7 +6425,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                  // 0: tidemark.v1.LayerState
 	(CommandState)(0),                // 1: tidemark.v1.CommandState
@@ -6448,39 +6494,40 @@ var file_repository_proto_goTypes = []any{
 	(*FindPeersRequest)(nil),         // 64: tidemark.v1.FindPeersRequest
 	(*FindPeersResponse)(nil),        // 65: tidemark.v1.FindPeersResponse
 	(*HostPeer)(nil),                 // 66: tidemark.v1.HostPeer
-	(*GetTopologyRequest)(nil),       // 67: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),      // 68: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),              // 69: tidemark.v1.ErrorDetail
-	nil,                              // 70: tidemark.v1.Transfer.HeadersEntry
-	nil,                              // 71: tidemark.v1.Snapshot.LabelsEntry
-	nil,                              // 72: tidemark.v1.Terms.LabelsEntry
-	nil,                              // 73: tidemark.v1.CancelPinsResponse.HoldsEntry
-	nil,                              // 74: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                              // 75: tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	nil,                              // 76: tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	(*Settlement)(nil),               // 77: tidemark.v1.Settlement
-	(*TakeTicketRequest)(nil),        // 78: tidemark.v1.TakeTicketRequest
-	(*AnswerRollCallRequest)(nil),    // 79: tidemark.v1.AnswerRollCallRequest
-	(*ReturnTicketRequest)(nil),      // 80: tidemark.v1.ReturnTicketRequest
-	(*ConfirmGroupRequest)(nil),      // 81: tidemark.v1.ConfirmGroupRequest
-	(*TakeTicketResponse)(nil),       // 82: tidemark.v1.TakeTicketResponse
-	(*AnswerRollCallResponse)(nil),   // 83: tidemark.v1.AnswerRollCallResponse
-	(*ReturnTicketResponse)(nil),     // 84: tidemark.v1.ReturnTicketResponse
-	(*ConfirmGroupResponse)(nil),     // 85: tidemark.v1.ConfirmGroupResponse
+	(*LayerReaders)(nil),             // 67: tidemark.v1.LayerReaders
+	(*GetTopologyRequest)(nil),       // 68: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),      // 69: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),              // 70: tidemark.v1.ErrorDetail
+	nil,                              // 71: tidemark.v1.Transfer.HeadersEntry
+	nil,                              // 72: tidemark.v1.Snapshot.LabelsEntry
+	nil,                              // 73: tidemark.v1.Terms.LabelsEntry
+	nil,                              // 74: tidemark.v1.CancelPinsResponse.HoldsEntry
+	nil,                              // 75: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                              // 76: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                              // 77: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(*Settlement)(nil),               // 78: tidemark.v1.Settlement
+	(*TakeTicketRequest)(nil),        // 79: tidemark.v1.TakeTicketRequest
+	(*AnswerRollCallRequest)(nil),    // 80: tidemark.v1.AnswerRollCallRequest
+	(*ReturnTicketRequest)(nil),      // 81: tidemark.v1.ReturnTicketRequest
+	(*ConfirmGroupRequest)(nil),      // 82: tidemark.v1.ConfirmGroupRequest
+	(*TakeTicketResponse)(nil),       // 83: tidemark.v1.TakeTicketResponse
+	(*AnswerRollCallResponse)(nil),   // 84: tidemark.v1.AnswerRollCallResponse
+	(*ReturnTicketResponse)(nil),     // 85: tidemark.v1.ReturnTicketResponse
+	(*ConfirmGroupResponse)(nil),     // 86: tidemark.v1.ConfirmGroupResponse
 }
 var file_repository_proto_depIdxs = []int32{
 	3,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	5,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	70, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	71, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
 	5,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
 	11, // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
 	10, // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	77, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
-	71, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	78, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
+	72, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
 	11, // 9: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
 	9,  // 10: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
-	72, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	73, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
 	1,  // 12: tidemark.v1.RegisterHostRequest.command:type_name -> tidemark.v1.CommandState
 	6,  // 13: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
 	18, // 14: tidemark.v1.HeartbeatRequest.credential:type_name -> tidemark.v1.HeartbeatCredential
@@ -6499,8 +6546,8 @@ var file_repository_proto_depIdxs = []int32{
 	7,  // 27: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
 	4,  // 28: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
 	27, // 29: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	77, // 30: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
-	73, // 31: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
+	78, // 30: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
+	74, // 31: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
 	7,  // 32: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
 	3,  // 33: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
 	12, // 34: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
@@ -6508,84 +6555,85 @@ var file_repository_proto_depIdxs = []int32{
 	4,  // 36: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
 	12, // 37: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
 	4,  // 38: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	74, // 39: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	75, // 39: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
 	9,  // 40: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
 	46, // 41: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
 	12, // 42: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
 	8,  // 43: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	47, // 44: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	77, // 45: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
+	78, // 45: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
 	12, // 46: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
 	2,  // 47: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
 	49, // 48: tidemark.v1.DeleteSnapshotResponse.uncited_refusal:type_name -> tidemark.v1.DeletionRefusal
 	8,  // 49: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	8,  // 50: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	4,  // 51: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	75, // 52: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	76, // 52: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
 	8,  // 53: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
 	57, // 54: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
 	12, // 55: tidemark.v1.FindPeersRequest.caller:type_name -> tidemark.v1.Caller
 	66, // 56: tidemark.v1.FindPeersResponse.peers:type_name -> tidemark.v1.HostPeer
-	76, // 57: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	13, // 58: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	15, // 59: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	17, // 60: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	20, // 61: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	22, // 62: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
-	25, // 63: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	29, // 64: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	32, // 65: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	34, // 66: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
-	36, // 67: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	64, // 68: tidemark.v1.RepositoryService.FindPeers:input_type -> tidemark.v1.FindPeersRequest
-	78, // 69: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
-	79, // 70: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
-	80, // 71: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
-	81, // 72: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
-	38, // 73: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	40, // 74: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	42, // 75: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	44, // 76: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	48, // 77: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	51, // 78: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
-	53, // 79: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	55, // 80: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	58, // 81: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	60, // 82: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	62, // 83: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	67, // 84: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	14, // 85: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	16, // 86: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	19, // 87: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	21, // 88: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	23, // 89: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
-	26, // 90: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	30, // 91: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	33, // 92: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	35, // 93: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
-	37, // 94: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	65, // 95: tidemark.v1.RepositoryService.FindPeers:output_type -> tidemark.v1.FindPeersResponse
-	82, // 96: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
-	83, // 97: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
-	84, // 98: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
-	85, // 99: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
-	39, // 100: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	41, // 101: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	43, // 102: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	45, // 103: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	50, // 104: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	52, // 105: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
-	54, // 106: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	56, // 107: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	59, // 108: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	61, // 109: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	63, // 110: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	68, // 111: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	85, // [85:112] is the sub-list for method output_type
-	58, // [58:85] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	67, // 57: tidemark.v1.FindPeersResponse.readers:type_name -> tidemark.v1.LayerReaders
+	77, // 58: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	13, // 59: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	15, // 60: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	17, // 61: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	20, // 62: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	22, // 63: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
+	25, // 64: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	29, // 65: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	32, // 66: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	34, // 67: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
+	36, // 68: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	64, // 69: tidemark.v1.RepositoryService.FindPeers:input_type -> tidemark.v1.FindPeersRequest
+	79, // 70: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
+	80, // 71: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
+	81, // 72: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
+	82, // 73: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
+	38, // 74: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	40, // 75: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	42, // 76: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	44, // 77: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	48, // 78: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	51, // 79: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	53, // 80: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	55, // 81: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	58, // 82: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	60, // 83: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	62, // 84: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	68, // 85: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	14, // 86: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	16, // 87: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	19, // 88: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	21, // 89: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	23, // 90: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
+	26, // 91: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	30, // 92: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	33, // 93: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	35, // 94: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
+	37, // 95: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	65, // 96: tidemark.v1.RepositoryService.FindPeers:output_type -> tidemark.v1.FindPeersResponse
+	83, // 97: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
+	84, // 98: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
+	85, // 99: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
+	86, // 100: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
+	39, // 101: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	41, // 102: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	43, // 103: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	45, // 104: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	50, // 105: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	52, // 106: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	54, // 107: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	56, // 108: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	59, // 109: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	61, // 110: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	63, // 111: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	69, // 112: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	86, // [86:113] is the sub-list for method output_type
+	59, // [59:86] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -6608,7 +6656,7 @@ func file_repository_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   74,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,18 +34,20 @@ func (l *Local) FindPeers(_ context.Context, req *api.FindPeersRequest) (*api.Fi
 	key, age := signer.Key()
 	reply := &api.FindPeersResponse{
 		Key: key, KeyAgeMs: age.Milliseconds(),
-		Permit: signer.Sign(permit.Permit{Credential: req.Caller.GetCredential(), Address: req.Address, Layers: req.Layers}),
+		Permit: signer.Sign(permit.Permit{Credential: req.Caller.GetCredential(), Address: req.Address, Zone: req.Zone, Layers: req.Layers}),
 	}
 	caller := readers.Reader{Machine: cmp.Or(req.Caller.GetName(), req.Address), Address: req.Address, Zone: req.Zone}
-	peers := map[readers.Reader]*api.HostPeer{}
-	for i, layer := range layers {
+	places := map[readers.Reader]uint32{}
+	for _, layer := range layers {
+		listed := &api.LayerReaders{}
 		for _, other := range l.readers.Join(layer, caller) {
-			if peers[other] == nil {
-				peers[other] = &api.HostPeer{Address: other.Address, Zone: other.Zone}
-				reply.Peers = append(reply.Peers, peers[other])
+			if _, isKnown := places[other]; !isKnown {
+				places[other] = uint32(len(reply.Peers))
+				reply.Peers = append(reply.Peers, &api.HostPeer{Address: other.Address, Zone: other.Zone})
 			}
-			peers[other].Layers = append(peers[other].Layers, uint32(i))
+			listed.Peers = append(listed.Peers, places[other])
 		}
+		reply.Readers = append(reply.Readers, listed)
 	}
 	return reply, nil
 }

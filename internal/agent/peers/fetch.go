@@ -24,7 +24,7 @@ const (
 	sendPatience  = 2 * time.Second
 	relayPatience = 10 * time.Second
 	// maxTries is how many peers are asked for some bytes, at most.
-	maxTries = 4
+	maxTries = 5
 
 	// These are how long a peer is first set aside for. One that was silent must then answer a ping too.
 	silentPause  = time.Second
@@ -74,31 +74,33 @@ func (s *Swarm) Fetch(ctx context.Context, layer string, p []byte, offset int64)
 		return false
 	}
 	stripe := offset / cache.StripeSize
-	var tried []*member
-	for began := time.Now(); len(tried) < maxTries && time.Since(began) < 2*s.silence; {
-		to, relay, permit := s.choose(g, stripe, tried)
-		if to == nil {
+	// Those that have failed count as gone. Those that only lack the bytes keep their ranks.
+	var failed, lacking []*member
+	for began := time.Now(); len(failed)+len(lacking) < maxTries && time.Since(began) < 2*s.silence; {
+		candidates, relay, permit := s.choose(g, stripe, failed)
+		candidates = slices.DeleteFunc(candidates, func(m *member) bool { return slices.Contains(lacking, m) })
+		if len(candidates) == 0 {
 			return false
 		}
+		to := candidates[0]
 		path := fmt.Sprintf("/layers/%s?offset=%d&length=%d&relay=%t", layer, offset, len(p), relay)
-		err := s.get(ctx, to.peer, path, permit, p)
-		if ctx.Err() != nil {
-			return false
-		}
-		if err == nil {
+		switch err := s.get(ctx, to.peer, path, permit, p); {
+		case err == nil:
 			s.noteGift(g, stripe, to.peer, len(p))
 			return true
-		}
-		tryAnother := s.noteFailure(g, to, err)
-		if !tryAnother {
+		case ctx.Err() != nil:
 			return false
+		case err == refusal(statusNotCached), err == refusal(statusBusy):
+			lacking = append(lacking, to)
+		default:
+			s.noteFailure(g, to, err)
+			failed = append(failed, to)
 		}
-		tried = append(tried, to)
 	}
 	return false
 }
 
-func (s *Swarm) choose(g *group, stripe int64, tried []*member) (to *member, relay bool, permit string) {
+func (s *Swarm) choose(g *group, stripe int64, failed []*member) (to []*member, relay bool, permit string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	usable := make([]*member, 0, len(g.members))
@@ -107,7 +109,7 @@ func (s *Swarm) choose(g *group, stripe int64, tried []*member) (to *member, rel
 			m.isPinged = true
 			go s.ping(m.peer)
 		}
-		if !m.isAside && !slices.Contains(tried, m) {
+		if !m.isAside && !slices.Contains(failed, m) {
 			usable = append(usable, m)
 		}
 	}
@@ -178,13 +180,11 @@ func (s *Swarm) noteGift(g *group, stripe int64, from *peer, bytes int) {
 	}
 }
 
-// noteFailure takes the error of a request, and reports whether to ask another peer before the store.
-func (s *Swarm) noteFailure(g *group, m *member, err error) (tryAnother bool) {
+// noteFailure takes the error of a request that a peer should have served.
+func (s *Swarm) noteFailure(g *group, m *member, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch err {
-	case refusal(statusNotCached), refusal(statusBusy):
-		return false
 	case refusal(statusNoPermit): // one of the two may not have heard of a new leader
 		g.isOutdated = true
 		fallthrough
@@ -199,7 +199,6 @@ func (s *Swarm) noteFailure(g *group, m *member, err error) (tryAnother bool) {
 	default:
 		s.setAside(m.peer, silentPause, err)
 	}
-	return true
 }
 
 // setAside keeps requests away from a peer. The caller holds the lock.

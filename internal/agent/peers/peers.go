@@ -74,7 +74,7 @@ type group struct {
 	seed  uint64
 	// sources are the chains of this host that have the layer. They are weak, because chains are never closed.
 	sources []weak.Pointer[cache.Source]
-	members []*member
+	members []*member // in the order in which they came
 	// gave has, for each stripe, the peers that have sent bytes of it.
 	gave map[int64][]*peer
 
@@ -196,14 +196,14 @@ func (s *Swarm) askShard(finder Finder, groups []*group) {
 	for i, g := range groups {
 		close(g.asking)
 		g.asking = nil
-		if err == nil {
-			s.takeAnswer(g, reply, uint32(i))
+		if i < len(reply.GetReaders()) {
+			s.takeAnswer(g, reply, reply.Readers[i].Peers)
 		}
 	}
 }
 
-// takeAnswer updates a group from the reply to a request, in which its layer had some place.
-func (s *Swarm) takeAnswer(g *group, reply *api.FindPeersResponse, place uint32) {
+// takeAnswer updates a group from a reply, given the places of its readers there.
+func (s *Swarm) takeAnswer(g *group, reply *api.FindPeersResponse, places []uint32) {
 	g.answeredAt = time.Now()
 	g.permit = base64.RawURLEncoding.EncodeToString(reply.Permit)
 	g.checker = permit.NewChecker(reply.Key, time.Duration(reply.KeyAgeMs)*time.Millisecond)
@@ -212,17 +212,23 @@ func (s *Swarm) takeAnswer(g *group, reply *api.FindPeersResponse, place uint32)
 		known[m.address] = m
 	}
 	g.members = nil
-	for _, listed := range reply.Peers {
-		if listed.Address == s.o.Address || !slices.Contains(listed.Layers, place) {
+	for _, place := range places {
+		if int(place) >= len(reply.Peers) || reply.Peers[place].Address == s.o.Address {
 			continue
 		}
-		if s.peers[listed.Address] == nil {
-			s.peers[listed.Address] = newPeer(listed.Address)
-		}
-		m := cmp.Or(known[listed.Address], &member{peer: s.peers[listed.Address]})
+		listed := reply.Peers[place]
+		m := cmp.Or(known[listed.Address], &member{peer: s.peerAt(listed.Address)})
 		m.isNear = listed.Zone == s.o.Zone
 		g.members = append(g.members, m)
 	}
+}
+
+// peerAt returns the one peer that has an address. The caller holds the lock.
+func (s *Swarm) peerAt(address string) *peer {
+	if s.peers[address] == nil {
+		s.peers[address] = newPeer(address)
+	}
+	return s.peers[address]
 }
 
 // refresh asks about a layer that is in use again, if that is due. A crowd grows fastest at first, so the

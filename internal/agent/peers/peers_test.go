@@ -110,9 +110,10 @@ func (h *host) FindPeers(_ context.Context, req *api.FindPeersRequest) (*api.Fin
 	board := h.board.Load()
 	key, age := board.Signer().Key()
 	signed := board.Signer().Sign(permit.Permit{Credential: h.o.Credential.ID, Address: req.Address, Layers: req.Layers})
-	reply := &api.FindPeersResponse{Key: key, KeyAgeMs: age.Milliseconds(), Permit: signed}
+	reply := &api.FindPeersResponse{Key: key, KeyAgeMs: age.Milliseconds(), Permit: signed, Readers: []*api.LayerReaders{{}}}
 	for _, other := range board.Join(layerID, readers.Reader{Machine: req.Address, Address: req.Address}) {
-		reply.Peers = append(reply.Peers, &api.HostPeer{Address: other.Address, Layers: []uint32{0}})
+		reply.Readers[0].Peers = append(reply.Readers[0].Peers, uint32(len(reply.Peers)))
+		reply.Peers = append(reply.Peers, &api.HostPeer{Address: other.Address})
 	}
 	return reply, nil
 }
@@ -211,6 +212,16 @@ func TestTheStoreSendsALayerOnceToHostsThatComeOneByOne(t *testing.T) {
 	f.wantSent(1)
 }
 
+func TestANewRootFindsWhatOnlyTheFirstHostHasFetched(t *testing.T) {
+	f := newFleet(t)
+	f.startHost().readAll()
+	for range 3 {
+		f.startHost()
+	}
+	f.startHost().readAll()
+	f.wantSent(1)
+}
+
 func TestAHostWithNoHoldGivesWhatItHasAndTheStoreTheRest(t *testing.T) {
 	f := newFleet(t)
 	last := f.startHost()
@@ -291,7 +302,7 @@ func TestAHostServesOnlyTheBearerOfAPermit(t *testing.T) {
 	stranger := newFleet(t).issue(certs.Host, "caller")
 	signer := f.board.Load().Signer()
 	permitOf := func(c *certs.Credential, layer string) []byte {
-		return signer.Sign(permit.Permit{Credential: c.ID, Layers: []string{layer}})
+		return signer.Sign(permit.Permit{Credential: c.ID, Address: server.o.Address, Layers: []string{layer}})
 	}
 	good := permitOf(caller, f.layer.Id)
 	path := func(offset, length int64) string {
@@ -327,7 +338,7 @@ func TestAHostLearnsOfANewLeaderFromItsCallers(t *testing.T) {
 	server.readAll()
 	f.board.Store(&readers.Board{})
 	caller := f.issue(certs.Host, "caller")
-	signed := f.board.Load().Signer().Sign(permit.Permit{Credential: caller.ID, Layers: []string{f.layer.Id}})
+	signed := f.board.Load().Signer().Sign(permit.Permit{Credential: caller.ID, Address: server.o.Address, Layers: []string{f.layer.Id}})
 	path := "/layers/" + f.layer.Id + "?offset=0&length=1"
 	for deadline := time.Now().Add(time.Minute); f.request(server, caller, signed, path) != http.StatusOK; time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {

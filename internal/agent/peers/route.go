@@ -53,9 +53,9 @@ func mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-// route chooses among some members whom to ask for a stripe, or returns nil. If relay is set, that is this host's parent.
-// Otherwise this host is the root, and asks only what the best of the others has, since that was the root before this host came.
-func (g *group) route(self *peer, stripe int64, members []*member) (to *member, relay bool) {
+// route chooses among some members, which are in the order in which they came, whom to ask for a stripe.
+// If relay is set, that is this host's parent. Otherwise this host is the root, and asks only for what its former roots have.
+func (g *group) route(self *peer, stripe int64, members []*member) (to []*member, relay bool) {
 	salt := mix(g.seed + uint64(stripe))
 	score := func(p *peer) uint64 { return mix(p.hash ^ salt) }
 	bestFirst := func(a, b *member) int { return cmp.Compare(score(b.peer), score(a.peer)) }
@@ -72,12 +72,16 @@ func (g *group) route(self *peer, stripe int64, members []*member) (to *member, 
 	if len(nearAbove) > 0 { // so only the best host of a zone asks another zone
 		above = nearAbove
 	}
-	switch {
-	case len(above) > 0:
+	if len(above) > 0 {
 		slices.SortFunc(above, bestFirst)
-		return above[(len(above)-1)/fanOut], true
-	case len(members) > 0:
-		return slices.MinFunc(members, bestFirst), false
+		return above[(len(above)-1)/fanOut:][:1], true
 	}
-	return nil, false
+	// A host knows all who came before it. So only one that is better than all of those can have asked the store.
+	for _, m := range members {
+		if len(to) == 0 || score(m.peer) > score(to[len(to)-1].peer) {
+			to = append(to, m)
+		}
+	}
+	slices.Reverse(to)
+	return to, false
 }

@@ -40,7 +40,7 @@ func TestRequestsNeverGoInACircleWhateverHostsKnow(t *testing.T) {
 				if hops > len(c) {
 					t.Fatalf("a request of %s for stripe %d goes in a circle", host.address, stripe)
 				}
-				at = parent.peer
+				at = parent[0].peer
 			}
 		}
 	}
@@ -59,8 +59,8 @@ func TestAStripeLeavesTheStoreOnceAndEntersAZoneOnce(t *testing.T) {
 				roots++
 				continue
 			}
-			sent[parent.peer]++
-			if !parent.isNear {
+			sent[parent[0].peer]++
+			if !parent[0].isNear {
 				crossings++
 			}
 		}

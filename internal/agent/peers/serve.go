@@ -151,6 +151,9 @@ func (h *server) admit(r *http.Request) *group {
 	isListed := slices.ContainsFunc(g.members, func(m *member) bool { return m.address == granted.Address })
 	if !isListed && len(g.members) < api.MaxPeers-1 { // otherwise the list is full
 		g.isOutdated = true
+		if err == nil && granted.Address != h.o.Address { // it may be the root of the very stripe that this host wants next
+			g.members = append(g.members, &member{peer: h.peerAt(granted.Address), isNear: granted.Zone == h.o.Zone})
+		}
 	}
 	h.refresh(g)
 	if err != nil || isTooOld {

@@ -27,9 +27,9 @@ var (
 type Permit struct {
 	// Credential is the ID of the host's certificate. It is empty in a cluster that has no credentials.
 	Credential string
-	// Address is where that host serves its own cache.
-	Address string
-	Layers  []string
+	// Address and Zone say where that host serves its own cache.
+	Address, Zone string
+	Layers        []string
 	// Signed is the age of the signer's key when it signed.
 	Signed time.Duration
 }

@@ -47,7 +47,7 @@ func (b *Board) Signer() *permit.Signer {
 	return b.signer
 }
 
-// Join lists a reader of a layer for as long as its permit lasts, and returns the others.
+// Join lists a reader of a layer for as long as its permit lasts, and returns the others, the earliest first.
 func (b *Board) Join(layer ids.Layer, r Reader) (others []Reader) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -61,11 +61,16 @@ func (b *Board) Join(layer ids.Layer, r Reader) (others []Reader) {
 		listed = b.older[layer]
 		delete(b.older, layer)
 	}
-	listed = slices.DeleteFunc(listed, func(e entry) bool { return e.Machine == r.Machine || time.Since(e.seen) > permit.Life })
-	for _, e := range listed {
-		others = append(others, e.Reader)
+	listed = slices.DeleteFunc(listed, func(e entry) bool { return time.Since(e.seen) > permit.Life })
+	for i, e := range listed {
+		if e.Machine == r.Machine {
+			listed[i] = entry{r, time.Now()}
+		} else {
+			others = append(others, e.Reader)
+		}
 	}
-	if len(listed) < api.MaxPeers {
+	isNew := len(others) == len(listed)
+	if isNew && len(listed) < api.MaxPeers {
 		listed = append(listed, entry{r, time.Now()})
 	}
 	b.layers[layer] = listed

@@ -658,8 +658,9 @@ export interface FindPeersRequest {
 }
 
 export interface FindPeersResponse {
-  /** up to 256 for each layer */
   peers: HostPeer[];
+  /** for each layer of the request */
+  readers: LayerReaders[];
   /** to show to them, with the caller's own certificate, for ten minutes */
   permit: Uint8Array;
   /** the Ed25519 key that checks their permits */
@@ -948,8 +949,6 @@ export interface Holder {
 export interface HostPeer {
   address: string;
   zone: string;
-  /** which it reads, by their places in the request */
-  layers: number[];
 }
 
 export interface ImageSource {
@@ -1018,6 +1017,11 @@ export interface Layer {
   key: string;
   /** only when the request set `presign` */
   transfer?: Transfer;
+}
+
+export interface LayerReaders {
+  /** up to 256 places in the reply's `peers`, the earliest reader first */
+  peers: number[];
 }
 
 /** What a layer is, fixed before its bytes are uploaded. */

@@ -651,6 +651,7 @@ const schema: Schema = {
   },
   FindPeersResponse: {
     peers: { type: "HostPeer", shape: "list" },
+    readers: { type: "LayerReaders", shape: "list" },
     permit: { type: "Uint8Array" },
     key: { type: "Uint8Array" },
     keyAgeMs: { type: "number" },
@@ -816,7 +817,6 @@ const schema: Schema = {
   HostPeer: {
     address: { type: "string" },
     zone: { type: "string" },
-    layers: { type: "number", shape: "list" },
   },
   ImageSource: {
     source: { type: "string" },
@@ -855,6 +855,9 @@ const schema: Schema = {
     state: { type: "string", zero: "LAYER_STATE_UNSPECIFIED" },
     key: { type: "string" },
     transfer: { type: "Transfer", shape: "optional" },
+  },
+  LayerReaders: {
+    peers: { type: "number", shape: "list" },
   },
   LayerSpec: {
     kind: { type: "string" },

@@ -690,7 +690,8 @@ class FindPeersRequest:
 @dataclass(frozen=True, kw_only=True)
 class FindPeersResponse:
     peers: list[HostPeer] = field(default_factory=list)
-    """up to 256 for each layer"""
+    readers: list[LayerReaders] = field(default_factory=list)
+    """for each layer of the request"""
     permit: builtins.bytes = b""
     """to show to them, with the caller's own certificate, for ten minutes"""
     key: builtins.bytes = b""
@@ -1006,8 +1007,6 @@ class Holder:
 class HostPeer:
     address: str = ""
     zone: str = ""
-    layers: list[int] = field(default_factory=list)
-    """which it reads, by their places in the request"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1082,6 +1081,12 @@ class Layer:
     """the object's key in the bucket; later parts have it with ".001", ".002" and so on, unless they are spread"""
     transfer: Transfer | None = None
     """only when the request set `presign`"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class LayerReaders:
+    peers: list[int] = field(default_factory=list)
+    """up to 256 places in the reply's `peers`, the earliest reader first"""
 
 
 @dataclass(frozen=True, kw_only=True)
