@@ -92,6 +92,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Every run against the targets](runs/against-the-targets.md)
 - [The benchmarks of earlier commits](earlier-benchmarks.md), and [the full records of later runs](runs/), with [their raw results](runs/results/)
 - [What a reference costs, and how to make that a tenth](ten-times.md)
+- [Where the production shape's CPU goes](cpu-of-the-production-shape.md)
 - [Two billion layers on many machines](run-at-scale.md)
 - [A replica's rows are in memory, with checkpoints](replica-checkpoints.md)
 - [Rows in packed pages, and not in typed records](packed-pages.md)

@@ -17,15 +17,18 @@ These are means from a trace at 3,000 references a second.
 
 A batch's HEADs to a distant store also had two goroutines each. They now have one in all (`s3.Sweep`). With four publishes to a pin, the nodes then allocated a third less, in one pair of runs.
 
-`tidemark-lab bench --production --rate 8000` ran three times on each version, on a quiet machine. **The nodes were over 80% busy, so no run held its rate.** The later version also has
-[the chair](the-committees-chair.md) and [named shards](named-shards.md), so this is not the gain of these changes alone.
+`tidemark-lab bench --production` ran three times on each version, alternately, on a quiet machine, for 8 s with 200 hosts and the disks in memory. The later version has all the work up to 36feb9f8,
+with [the chair](the-committees-chair.md) and [named shards](named-shards.md), so this is not the gain of these changes alone. Trials of the probe's and the spacing's changes had each saved about 7 ms.
 
-| A publish's p50, ms | Before | After |
-|---|---|---|
-| 3 nodes on 6 cores | 131, 132, and one run that collapsed on a contended host | 107, 112, 128 |
-| 15 nodes on 14 cores | 238, 261, and that run | 157, 171, 188 |
+| A publish, with its add and upload, ms | p50 before | After | p99 before | After |
+|---|---|---|---|---|
+| 3 nodes on 8 cores, 8,000 references a second | 114, 115, 124 | 97, 98, 98 | 172, 180, 225 | 132, 133, 134 |
+| 15 nodes and 5 shards on 12 cores, 2,000 a second | 160, 161, 164 | 113, 114, 114 | 212, 213, 238 | 140, 140, 140 |
 
-At 600 references a second, three nodes take 87 ms.
+An earlier set at 8,000 a second kept its nodes over 80% busy. Three nodes on six cores took 131 and 132 ms before, and 107, 112 and 128 after. Fifteen on 14 cores took 238 and 261 before, and 157, 171 and 188 after.
+The old version's third run collapsed on a contended host. The 15 nodes sent, with the upload, 5.1 requests to the store for each new layer, and 6.1 before, not counting reads and deletions.
+
+The target of 65 ms is missed. Of the 98, three round trips take 66, three commits about 17, and the previous write of the head about 13.
 
 ## Checking the layer while the log is written
 
@@ -65,3 +68,17 @@ On a store that behaves like S3 (`--store-like s3`, 800 references a second, one
 | Starting the next write during W3's commit | 2 ms (estimated) | 2 ms | The same, for a fifth more PUTs |
 
 So intents are the only way to 65 ms on an even store, but users of S3 would gain twice as much from numbered objects, and in their opens and forks too.
+
+## Numbered objects
+
+These are modelled too, as `numbered`, and **not built.** The leader creates an object for each few milliseconds of entries, and several are on their way at once. The head is then written only now and then.
+
+| The model needs this rule | Or else |
+|---|---|
+| Answers leave in the order of the objects. | A claimer stops at a hole, and misses what was answered after it. |
+| A claimer takes the head on condition that it is unchanged, and only then reads on. | The objects that it expects may have been trimmed, and it fences in the wrong place. |
+| It fills the first hole with a *fence*, and believes no 404. | The old leader fills that hole later. |
+| A fence is never trimmed. | The old leader creates that object after all, and answers. |
+
+The last rule leaves one small object for each change of leader, unless answers also need the lease (G22) when their write ends.
+Not modelled are a copy of the disks, which must still leave its original time to object (G3), the witnesses, further buckets, and regrouping, which compares the replicas' logs with the head's position (G2).

@@ -69,6 +69,8 @@ func Check(model, changed string) Result {
 		return explore(chair{}, chairNext, func(chair) bool { return true })
 	case "intent":
 		return explore(intent{}, intentNext, func(intent) bool { return true })
+	case "numbered":
+		return explore(numbered{}, numberedNext, func(numbered) bool { return true })
 	case "group":
 		return explore(group{}, groupNext, func(group) bool { return true })
 	case "block":
