@@ -157,3 +157,8 @@ func (c *Chain) AwaitRoom(ctx context.Context) {
 
 // IsStrained reports whether the host's link, cores or cache are full, so that work on a guess would delay readers.
 func (c *Chain) IsStrained() bool { return c.cache.fetcher.isStrained() }
+
+// HasCrowd reports whether several other hosts read one of the chain's layers.
+func (c *Chain) HasCrowd(ctx context.Context) bool {
+	return slices.ContainsFunc(c.objects, func(o object) bool { return c.cache.options.Peers.Readers(ctx, o.layer, false) >= crowd })
+}

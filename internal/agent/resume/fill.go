@@ -68,6 +68,10 @@ func (j *job) fill(chain *cache.Chain, name string, areas []layer.Extent) {
 	group, ctx := errgroup.WithContext(j.ctx)
 	group.SetLimit(fillSteps)
 	deadline := time.Now().Add(maxPostponement)
+	// The other hosts' VMs are starting too, and need the links. Meanwhile most of what this VM lacks is at those hosts.
+	if chain.HasCrowd(ctx) {
+		clock.Sleep(ctx, maxPostponement)
+	}
 	for step := range slices.Chunk(areas, 1) {
 		j.stages.yield(ctx, fillStage)
 		j.cores.await(ctx, deadline)
