@@ -304,6 +304,30 @@ alerts: ## Test the alert rules with promtool, which it installs from Debian
 	@command -v promtool >/dev/null || { apt-get update && apt-get install -y --no-install-recommends prometheus; }
 	promtool test rules deploy/alerts_test.yml
 
+.PHONY: chart kubernetes kubernetes-programs
+ON_KUBERNETES := PATH="$(CURDIR)/.tools/kubernetes/bin:$$PATH" lab/kubernetes/run.sh bin
+chart: kubernetes-programs ## Lint the Helm chart, and check it on a real control plane (needs root and micromamba)
+	$(ON_KUBERNETES)
+
+kubernetes: kubernetes-programs system-packages .tools/kubernetes-guest ## Run the chart on a kubelet in a guest, and upgrade it under a mapped volume (needs what chart needs, and Debian 12 on x86-64)
+	$(ON_KUBERNETES) .tools/kubernetes-guest
+
+kubernetes-programs: build .tools/kubernetes
+	@(for program in ip openssl; do command -v $$program || exit; done) >/dev/null \
+		|| { apt-get update && apt-get install -y --no-install-recommends iproute2 openssl; }
+	go build -o bin/ ./lab/kubernetes
+
+.tools/kubernetes:
+	micromamba create -y -q -p $(CURDIR)/$@ -c conda-forge $(addsuffix =1.34,kubernetes-server kubernetes-node kubernetes-client) kubernetes-helm etcd
+
+# These packages are only unpacked. Linux 6.12 lets VMs outlive a kill of the agent.
+.tools/kubernetes-guest:
+	rm -rf $@.part && mkdir -p $@.part && apt-get update -qq
+	cd $@.part && apt-get download -qq -o APT::Sandbox::User=$$(id -un) busybox-static containerd runc containernetworking-plugins \
+		$$(apt-cache depends linux-image-6.12-cloud-amd64 | awk '/Depends: linux-image/ { print $$2; exit }')
+	for package in $@.part/*.deb; do dpkg-deb -x $$package $@.part && rm $$package || exit; done
+	mv $@.part $@
+
 .PHONY: dashboard
 dashboard: ## Test the queries of the Grafana dashboard on Debian's Prometheus, as it scrapes a cluster
 	@command -v prometheus >/dev/null || { apt-get update && apt-get install -y --no-install-recommends prometheus; }

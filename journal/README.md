@@ -239,6 +239,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [A benchmark that can show ten times the capacity](cheap-benchmark.md)
 - [Documents that a newcomer can use](documents.md)
 - [The first ten minutes](first-ten-minutes.md)
+- [Kubernetes](kubernetes.md)
 
 ## Older names
 

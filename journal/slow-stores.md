@@ -38,7 +38,7 @@ Latency cuts the rate only when it has tripled and is over a second. An absolute
 
 A throttled or late probe is repeated, and after a few seconds the seal fails with no verdict. A probe that fails otherwise, as in a full bucket, still leads to a download.
 With growing pauses, the slowest tenth of checkpoints took 4 s when 85% of probes were refused, because all of a node's seals share one probe. The pause is therefore a fixed 100 ms, which is fewer probes than a busy node sends anyway.
-This is a cost for tiny layers, whose download was quicker than seven tries: their median rose from 0.2 s to 0.4 s.
+That tenth then took 1.5 s. It is a cost for tiny layers, whose download was quicker than seven tries: their median rose from 0.2 s to 0.6 s, and there are 6.9 probes for each in place of 3.8.
 
 One refusal of the right ETag once stopped shards for 2.5 s. Its cause was never found. Such a refusal endangers nothing, so it now counts only if it comes four times in a row.
 A write that succeeds against its condition still counts at once. It is proof, and a MinIO with several pools gives it only in one race of four.
@@ -48,6 +48,34 @@ A write that succeeds against its condition still counts at once. It is proof, a
 A limit is twice the median of the last nine replies for each request in a row, and never less than it was. Requests that time out are not counted.
 Counting them would lengthen the limits during an outage, and one request that hangs would then keep a shard down after the store is back.
 The marker's poll keeps its fixed 4 s, so a node whose own way to the store has become that slow still hands its shards over. The lease is unchanged.
+
+## A checkpoint on a slow store
+
+Six sandboxes took checkpoints of 16 KiB for 30 s, on three nodes. Each cell is the median of one run, in seconds. The aim was five requests' time.
+
+| Each request takes | 0.3 | With the budget and repeated probes | With the three changes below too | The aim |
+|---|--:|--:|--:|--:|
+| 1.1 s | 10.8 | 4.4 | 4.0 | 5.5 |
+| 2 s | 27.1 | 12.0 | 8.0 | 10 |
+| 3 s | None ended in 45 s | 27.8, and 5 of 9 did not end | **29.6,** and 1 of 9 did not end | 15 |
+
+The last column but one also has the router's change, by which a slow call is no longer restarted. The three changes were not measured apart.
+
+- **Hedgers follow the bucket's latency.** Each had learnt it from its own repeats, so a seal sent nine HEADs from each node, and a head was written three times.
+- **Witnesses and comparisons get twice the latency for each request.** At 1.5 s and more, a peer had lost its vote while it was still looking, which also weakened I15.
+- **A late poll of the question writes the head with no read.** On a slow store every poll is late, and each had started a round, so every answer queued behind a read and a write.
+
+### What stands in the way at 3 s
+
+The lease lasts 2.5 s from when a head was prepared. Up to that latency, a leader has its lease for a moment after each write, and the agent's two reads after a publish are answered at once.
+Beyond it, the lease has always ended before the write returns, and every call waits for the write that is under way and then for its own. A trace shows 1.5 requests for the add, 1 for the upload, 1 for the seal, 2 for the publish, and 2 for each read.
+The agent allows those reads 5 s, so it then leaves them to the next checkpoint, which first repeats the publish.
+
+Two designs would mend that. Neither has been modelled or built.
+
+- **The head states the lease's term,** and each of the three kinds of claimer waits that long. A leader must then use the shorter term of its last head and of any that is in flight. A checkpoint would take three requests, and an idle shard could stop writing.
+  But if the bucket is rolled back to a head with a short term, a claimer would not outwait the long lease. Today's fixed term is safe even then.
+- **With no lease, a read is answered after a GET of the head that began after its decision,** beside the write that is under way. That changes no claimer. It would take seven requests, or six if the agent made its two reads at once.
 
 ## Versions
 

@@ -47,6 +47,7 @@ type agentFlags struct {
 	group     string
 	jsonLogs  bool
 	checkOnly bool
+	takeOver  bool
 }
 
 func init() {
@@ -70,6 +71,7 @@ func init() {
 	// See agent.Options for what this, --group and --no-encryption gain, and when to turn them on.
 	flags.BoolVar(&f.ShowHoles, "show-holes", false, "show the zeros in volumes as holes, which cp skips; no program may then take such a file for a diff")
 	flags.BoolVar(&f.NoResend, "no-resend", false, "behave as on a kernel before 6.9, to try out what that means")
+	flags.BoolVar(&f.takeOver, "take-over", false, "have an agent that runs on the same --state hand its mount over, as when a container is replaced")
 	flags.BoolVar(&f.checkOnly, supervisor.CheckFlag, false, "only check the flags and the files that they name")
 	cobra.CheckErr(flags.MarkHidden(supervisor.CheckFlag))
 	addNoEncryptionFlag(agentCommand, &f.NoEncryption)
@@ -105,7 +107,7 @@ func (f *agentFlags) run(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	return supervisor.Run(supervisor.Options{Mount: f.Mount, State: f.State, Program: program, Args: os.Args[1:], Log: f.Log})
+	return supervisor.Run(supervisor.Options{Mount: f.Mount, State: f.State, Program: program, Args: os.Args[1:], Log: f.Log, TakeOver: f.takeOver})
 }
 
 // complete checks the flags, and fills in the rest of the options.

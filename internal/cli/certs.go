@@ -19,7 +19,7 @@ import (
 )
 
 func init() {
-	commandGroup("certs", "Make and revoke credentials").AddCommand(certsInit(), certsIssue(), certsRevoke())
+	commandGroup("certs", "Make and revoke credentials").AddCommand(certsInit(), certsIssue(), certsRevoke(), certsServe(), certsEnrol())
 }
 
 func certsInit() *cobra.Command {

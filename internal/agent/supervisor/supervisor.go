@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
-	"github.com/tidemark/tidemark/internal/base/dirs"
 )
 
 const (
@@ -43,15 +42,24 @@ type Options struct {
 	Program string
 	Args    []string
 	Log     *slog.Logger
+	// TakeOver has a running agent of the same state directory hand its mount over.
+	//
+	// A container can then be replaced under running VMs, which is not a gain that was measured. It is off because a
+	// second agent is otherwise a mistake. Turn it on where the program cannot be replaced in place. See journal/kubernetes.md.
+	TakeOver bool
 }
 
 type supervisor struct {
 	Options
+	roles   roles
+	lock    *os.File // of the state directory
 	device  *os.File
 	mountID string
 	// stored is true if systemd holds a copy of the device, which it will pass to the next
 	// supervisor.
 	stored bool
+	// stopping is true once the agent has been asked to stop.
+	stopping bool
 
 	server  *os.Process   // nil between servers
 	died    chan struct{} // closed when the server has died
@@ -64,14 +72,23 @@ type supervisor struct {
 // or SIGTERM, as soon as that harms no VM, or at once after a second such signal.
 func Run(o Options) error {
 	signals := make(chan os.Signal, 4)
-	signal.Notify(signals, syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)
+	signal.Notify(signals, syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM, standBySignal)
 	defer signal.Stop(signals)
-	lock, err := dirs.Lock(o.State, "another agent")
+	roles, err := openRoles(o.State)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
-	s := &supervisor{Options: o}
+	defer roles.Close()
+	s := &supervisor{Options: o, roles: roles}
+	if o.TakeOver {
+		err = s.displace()
+	} else {
+		err = s.lockState()
+	}
+	if err != nil {
+		return err
+	}
+	defer func() { s.lock.Close() }()
 	err = s.obtainMount()
 	if err != nil {
 		return err
@@ -83,9 +100,14 @@ func Run(o Options) error {
 
 func (s *supervisor) supervise(signals <-chan os.Signal) error {
 	restart := time.After(0)
-	var unmountTicks <-chan time.Time // nil until the agent is asked to stop
 	checked := make(chan struct{}, 1)
+	unmountTicker := time.NewTicker(unmountInterval)
+	defer unmountTicker.Stop()
 	for {
+		var unmountTicks <-chan time.Time
+		if s.stopping {
+			unmountTicks = unmountTicker.C
+		}
 		select {
 		case <-checked:
 			s.Log.Info("replacing the server", "program", s.Program)
@@ -96,7 +118,7 @@ func (s *supervisor) supervise(signals <-chan os.Signal) error {
 			s.died = nil
 			s.server = nil
 			if !fusedev.Connected(s.device) {
-				return s.mountEnded(unmountTicks != nil)
+				return s.mountEnded(s.stopping)
 			}
 			restart = time.After(s.nextDelay())
 		case <-unmountTicks:
@@ -109,14 +131,24 @@ func (s *supervisor) supervise(signals <-chan os.Signal) error {
 			switch {
 			case received == syscall.SIGHUP:
 				go s.checkProgram(checked)
+			case received == standBySignal, !s.stopping && s.hasStandby():
+				s.stopping = s.stopping || received != standBySignal
+				done, err := s.standBy(signals)
+				if done || err != nil {
+					return err
+				}
+				restart = nil
+				if s.died == nil {
+					restart = time.After(0)
+				}
 			case s.stored:
 				s.Log.Info("stopping; systemd keeps the mount, and VMs wait for the next agent")
 				s.stopServer()
 				return nil
-			case unmountTicks == nil:
+			case !s.stopping:
 				s.Log.Info("stopping once no process uses the mount; a second signal stops at once, and breaks their files")
 				s.unmountIfUnused()
-				unmountTicks = time.Tick(unmountInterval)
+				s.stopping = true
 			default:
 				_ = unix.Unmount(s.Mount, unix.MNT_FORCE|unix.MNT_DETACH)
 				s.signalServer(syscall.SIGKILL)

@@ -29,17 +29,16 @@ func (s *supervisor) obtainMount() error {
 	}
 	deadline := time.Now().Add(takeOverTime)
 	for {
-		pid := runningServer(s.State)
-		if pid != 0 {
-			err := s.takeFromServer(pid)
-			if !errors.Is(err, errServerEnding) {
-				return err
-			}
-		} else {
-			isFree := s.clearMountPoint()
-			if isFree {
-				return s.mount()
-			}
+		server := func() (pid, fd int) { return runningServer(s.State), deviceFD }
+		err := s.takeFrom("the running server", server)
+		if errors.Is(err, errNoDevice) {
+			err = s.takeFrom("its keeper", s.roles.keeper)
+		}
+		if !errors.Is(err, errNoDevice) {
+			return err
+		}
+		if runningServer(s.State) == 0 && s.clearMountPoint() {
+			return s.mount()
 		}
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%s is the mount of another agent, or of one that is still stopping; stop that one or choose another directory", s.Mount)
@@ -78,42 +77,57 @@ func (s *supervisor) adopt(from string) error {
 		return fmt.Errorf("%s has a mount that this state directory does not know: %w", from, err)
 	}
 	if path != s.Mount {
-		return fmt.Errorf("this agent is still mounted at %s; give that as --mount, or unmount it first", path)
+		return errMountedAt(path)
 	}
 	s.mountID = id
 	s.Log.Info("took over the mount", "from", from, "mount", s.Mount)
 	return nil
 }
 
-var errServerEnding = errors.New("the server is ending")
+func errMountedAt(path string) error {
+	return fmt.Errorf("this agent is still mounted at %s; give that as --mount, or unmount it first", path)
+}
 
-// takeFromServer copies the device from a server that has outlived its supervisor.
-func (s *supervisor) takeFromServer(pid int) error {
+// takeFrom adopts the mount of a process that has outlived its supervisor.
+func (s *supervisor) takeFrom(whom string, find func() (pid, fd int)) (err error) {
+	s.device, err = copyDevice(find)
+	if err != nil {
+		return err
+	}
+	return s.adopt(whom)
+}
+
+var errNoDevice = errors.New("no such process has a live mount")
+
+// copyDevice copies the device from the process that find names, whose PID is 0 if there is none.
+func copyDevice(find func() (pid, fd int)) (*os.File, error) {
+	pid, theirs := find()
+	if pid == 0 {
+		return nil, errNoDevice
+	}
 	process, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
-		return takeOverError(pid, err)
+		return nil, takeOverError(pid, err)
 	}
 	defer unix.Close(process)
-	if runningServer(s.State) != pid { // the number may have been reused
-		return errServerEnding
-	}
-	fd, err := unix.PidfdGetfd(process, deviceFD, 0)
+	fd, err := unix.PidfdGetfd(process, theirs, 0)
 	if err != nil {
-		return takeOverError(pid, err)
+		return nil, takeOverError(pid, err)
 	}
-	s.device = os.NewFile(uintptr(fd), "/dev/fuse")
-	if !fusedev.Connected(s.device) {
-		s.device.Close()
-		return errServerEnding
+	device := os.NewFile(uintptr(fd), "/dev/fuse")
+	pidNow, theirsNow := find() // either number may have been reused
+	if pidNow != pid || theirsNow != theirs || !fusedev.Connected(device) {
+		device.Close()
+		return nil, errNoDevice
 	}
-	return s.adopt("the running server")
+	return device, nil
 }
 
 func takeOverError(pid int, err error) error {
 	if err == unix.ESRCH || err == unix.EBADF {
-		return errServerEnding
+		return errNoDevice
 	}
-	return fmt.Errorf("process %d still serves the mount, and cannot be taken over: %w; that needs Linux 5.6 and CAP_SYS_PTRACE", pid, err)
+	return fmt.Errorf("process %d still has the mount, and cannot be taken over: %w; that needs Linux 5.6 and CAP_SYS_PTRACE", pid, err)
 }
 
 // clearMountPoint reports whether no agent's file system is at the mount point. If it finds a

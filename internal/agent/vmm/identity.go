@@ -22,6 +22,9 @@ type Process struct {
 
 // Identify returns the process that has an ID now. It fails for one that has exited.
 func Identify(pid int) (Process, error) {
+	if pid == 0 { // This is what a socket says of a peer in another PID namespace.
+		return Process{}, fmt.Errorf("the agent cannot see the VMM's process; give it the host's PID namespace, which a pod gets with hostPID (%w)", syscall.ENOENT)
+	}
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return Process{}, err

@@ -83,25 +83,33 @@ func (o Order) check() error {
 
 // Issue writes a credential to a new file, signed by the authority in dir.
 func Issue(dir string, o Order, path string) (*Identity, error) {
-	if err := o.check(); err != nil {
-		return nil, err
-	}
-	authority, err := loadPair(filepath.Join(dir, authorityFile))
-	if err != nil {
-		return nil, fmt.Errorf("%w; name the directory that `tidemark certs init` made", err)
-	}
-	template := o.template()
-	certificate, key, err := sign(template, authority.Leaf, authority.PrivateKey)
+	who, credential, err := Make(dir, o)
 	if err != nil {
 		return nil, err
 	}
 	// The record comes first, so that no credential exists without one.
-	who := IdentityOf(template)
 	record := fmt.Sprintf("%s\t%s\t%s\t%s\n", who.ID, who.Name, who.Expires.UTC().Format(time.DateOnly), strings.Join(who.Namespaces, ","))
 	if err := write(filepath.Join(dir, IssuedFile), os.O_APPEND, []byte(record)); err != nil {
 		return nil, err
 	}
-	return who, write(path, os.O_EXCL, slices.Concat(certificate, encode("CERTIFICATE", authority.Leaf.Raw), key))
+	return who, write(path, os.O_EXCL, credential)
+}
+
+// Make is Issue for a caller that keeps its own record. It writes nothing, and returns the text of the credential's file.
+func Make(dir string, o Order) (_ *Identity, credential []byte, _ error) {
+	if err := o.check(); err != nil {
+		return nil, nil, err
+	}
+	authority, err := loadPair(filepath.Join(dir, authorityFile))
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w; name the directory that `tidemark certs init` made", err)
+	}
+	template := o.template()
+	certificate, key, err := sign(template, authority.Leaf, authority.PrivateKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	return IdentityOf(template), slices.Concat(certificate, encode("CERTIFICATE", authority.Leaf.Raw), key), nil
 }
 
 // IsListed reports whether an IssuedFile has a credential.

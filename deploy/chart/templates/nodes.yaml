@@ -1,0 +1,115 @@
+{{- $labels := include "tidemark.labels" (list . "node") }}
+{{- if lt (int .Values.nodes.count) (int .Values.nodes.founders) }}
+{{- fail "nodes.count: use no fewer than nodes.founders" }}
+{{- end }}
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: {{ .Release.Name }}-node
+  annotations: {{ toJson .Values.nodes.serviceAccountAnnotations }}
+automountServiceAccountToken: false
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}
+spec:
+  clusterIP: None
+  # No node is ready until it has reached the others.
+  publishNotReadyAddresses: true
+  selector: {{- $labels | nindent 4 }}
+  ports: [{name: https, port: 7401}]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ .Release.Name }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .Release.Name }}
+spec:
+  serviceName: {{ .Release.Name }}
+  replicas: {{ .Values.nodes.count }}
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- $labels | nindent 8 }}
+    spec:
+      serviceAccountName: {{ .Release.Name }}-node
+      enableServiceLinks: false
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+      # A minute for the other nodes to come back, and then half a minute for a clean stop.
+      terminationGracePeriodSeconds: 105
+      {{- include "tidemark.unprivilegedPod" . | nindent 6 }}
+      {{- include "tidemark.placement" (list . "node") | nindent 6 }}
+      initContainers: {{- include "tidemark.enrol" . | nindent 8 }}
+      containers:
+        - name: node
+          {{- include "tidemark.image" . | nindent 10 }}
+          {{- include "tidemark.unprivileged" . | nindent 10 }}
+          args: [serve, --json, --config, /run/enrolled/node.toml]
+          ports: [{name: https, containerPort: 7401}]
+          env:
+            - name: POD
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - {name: TIDEMARK_SERVE_URL, value: "https://$(POD).{{ include "tidemark.nodeDomain" . }}:7401"}
+            - {name: TIDEMARK_SERVE_LISTEN, value: ":7401"}
+            - {name: TIDEMARK_SERVE_FOUNDERS, value: {{ include "tidemark.founders" . | quote }}}
+            - {name: TIDEMARK_SERVE_DIR, value: /var/lib/tidemark/node}
+            - {name: TIDEMARK_SERVE_CREDENTIAL, value: /run/enrolled/credential.pem}
+            - {name: TIDEMARK_SERVE_MASTER_KEY, value: /run/master-key/master.key}
+            {{- range $key, $value := omit .Values.store "secret" }}
+            {{- if $value }}
+            - {name: TIDEMARK_SERVE_STORE_{{ upper $key }}, value: {{ quote $value }}}
+            {{- end }}
+            {{- end }}
+            {{- if .Values.store.secret }}
+            {{- range list "access_key" "secret_key" }}
+            - name: TIDEMARK_SERVE_STORE_{{ upper . }}
+              valueFrom: {secretKeyRef: {name: {{ $.Values.store.secret | quote }}, key: {{ . }}}}
+            {{- end }}
+            {{- end }}
+            {{- range $key, $value := .Values.nodes.settings }}
+            - {name: TIDEMARK_SERVE_{{ $key }}, value: {{ ternary $value (toJson $value) (kindIs "string" $value) | quote }}}
+            {{- end }}
+            # These are for the commands that are run in the pod.
+            - {name: TIDEMARK_NODE, value: $(TIDEMARK_SERVE_URL)}
+            - {name: TIDEMARK_CREDENTIAL, value: /run/enrolled/credential.pem}
+          resources: {{ toJson .Values.nodes.resources }}
+          # There is no liveness probe. A node that hangs loses its shards anyway, and one that is loading must not be killed.
+          readinessProbe:
+            httpGet: {scheme: HTTPS, port: https, path: /readyz}
+            periodSeconds: 5
+            timeoutSeconds: 5
+          lifecycle:
+            preStop:
+              exec:
+                command: [/usr/bin/tidemark, node, may-stop, --config, /run/enrolled/node.toml, --wait, 60s, --timeout, 70s]
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/tidemark}
+            - {name: tmp, mountPath: /tmp}
+            - {name: enrolled, mountPath: /run/enrolled, readOnly: true}
+            - {name: master-key, mountPath: /run/master-key, readOnly: true}
+      volumes:
+        {{- include "tidemark.enrolVolumes" . | nindent 8 }}
+        - name: tmp
+          emptyDir: {}
+        - name: master-key
+          secret: {secretName: {{ .Values.masterKeySecret | quote }}, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.nodes.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ .Values.nodes.storage | quote }}}

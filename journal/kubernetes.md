@@ -1,0 +1,53 @@
+# Kubernetes
+
+## The problem
+
+A model imitated a DaemonSet of 0.3's agent with Linux namespaces. A new agent beside the old one exited, because the state directory was locked. Killing the old one first ended the mount, and its VM died.
+An agent with a PID namespace of its own failed a checkpoint with only `stat /proc/0`. Each new host needed a certificate, made by hand with the authority's key.
+
+## Replacing an agent
+
+The mount lives while some process has its descriptor. Under systemd that is systemd itself, and an upgrade replaces the program in place. A pod has neither.
+
+| Option | |
+|---|---|
+| The pod installs the program on the host, and runs it under the host's systemd | It would need no new code, but it needs systemd and a writable host, and Kubernetes would not see the agent. |
+| A second DaemonSet that only keeps the descriptor | VMs would wait for the whole replacement of a pod, with the pull of its image. And the keeper itself could never be upgraded. |
+| **The new pod starts beside the old one and takes over, and each pod has a keeper** | Chosen. VMs wait only while one server replaces the other. |
+
+The new supervisor signals the old one to *stand by*. That gives up the directory's lock, and the rest is the path that a killed supervisor already took: the descriptor is copied from the running server, and the new server ends the old.
+
+- The old supervisor must not exit. Kubernetes would restart its container, which would take the mount back.
+- It keeps the descriptor until another's server runs, and takes the directory back if nobody has it after 3 s. So a new image that crashes harms no VM.
+- An old container may restart by chance during the update, and take over from the new one. So a supervisor that is told to stop hands over to one that stands by.
+- With a surge, the DaemonSet's controller also replaces a pod that is still terminating. The old agent's usual answer to SIGTERM, to serve until the mount is unused, therefore covers a deleted pod.
+
+The processes find each other by locks on the bytes of one file. A keeper locks the byte that has its descriptor's number, so there is no socket and no protocol, and nothing is left stale by a crash.
+A second agent is still refused without `--take-over`, because elsewhere it is a mistake.
+
+## Credentials
+
+| Option | |
+|---|---|
+| One host credential for the fleet, in a Secret | Any host could then release another's holds, and use its grants. |
+| A Secret for each host, made by hand | Hosts could not come by themselves. |
+| Nodes sign for hosts | Nodes would have the authority's key, and a stolen node could no longer be revoked. |
+| Helm makes the authority and the master key | Nobody would have copied the master key, and a second installation would make another. |
+| **An issuer, which asks Kubernetes about the pod's token** | Chosen. Since 1.30, a token names its pod and its machine. |
+
+The authority's certificate is in a ConfigMap, and not in the Secret. A kubelet may read the whole of each Secret that one of its pods mounts, even if the pod takes only one key of it. For the same reason nodes and the issuer keep off the hosts, unless `shareMachines` is set.
+
+The issuer also tells a node its machine's zone, which a pod cannot read for itself before Kubernetes 1.35.
+It does not check that a name is unused. A pod that restarts needs its name again, and Kubernetes already gives a name to only one machine.
+
+## The test
+
+A kubelet sets sysctls and makes top-level cgroups, so `make kubernetes` keeps it in an emulated guest. The control plane runs outside, on a private loopback.
+Pods get addresses on the guest's own network by proxy ARP, and a small program stands in for CoreDNS, so the guest needs no image but ours and no kube-proxy.
+QEMU's port forwarding at first reset each `kubectl exec`, because the calls came from the guest's own address. A route with the source 127.0.0.1 mended that.
+
+## Not built
+
+- Draining a machine should suspend its sandboxes. A drain evicts the VMs' pods and not the agent's, so this belongs in a VM's launcher.
+- An empty host that leaves should retire its holder, and not show as silent.
+- Enrolment outside Kubernetes, with a token that an admin makes.
