@@ -42,17 +42,19 @@ type Sandbox struct {
 	Sequence   uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"` // the number of its last checkpoint, or 0 if it has had none
 	// The snapshot that an open starts from. Until the first checkpoint, it is the one from which the sandbox
 	// was created. That snapshot may be deleted, since the sandbox keeps its layers.
-	Head               string `protobuf:"bytes,6,opt,name=head,proto3" json:"head,omitempty"`
-	BaseLayer          string `protobuf:"bytes,300,opt,name=base_layer,json=baseLayer,proto3" json:"base_layer,omitempty"` // until the first checkpoint: the top layer of `head`, for a pin with `cited_sandbox`
-	Writer             string `protobuf:"bytes,7,opt,name=writer,proto3" json:"writer,omitempty"`                          // the holder that has it open; empty if there is none, or that one is fenced
-	WriterHost         string `protobuf:"bytes,8,opt,name=writer_host,json=writerHost,proto3" json:"writer_host,omitempty"`
-	CreatedUnixMs      int64  `protobuf:"varint,9,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
-	ExpiresUnixMs      int64  `protobuf:"varint,10,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // it is deleted after this time, once it has no writer; 0 is never
-	ExpiryVersion      int64  `protobuf:"varint,13,opt,name=expiry_version,json=expiryVersion,proto3" json:"expiry_version,omitempty"`   // how often the expiry has been set since the creation
-	Deleted            bool   `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	TrashedUntilUnixMs int64  `protobuf:"varint,12,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"` // if it is in the trash: the time until which its deletion can be undone
-	DeletedUnixMs      int64  `protobuf:"varint,160,opt,name=deleted_unix_ms,json=deletedUnixMs,proto3" json:"deleted_unix_ms,omitempty"`                 // if it is in the trash: when it was deleted
-	Undeletions        uint64 `protobuf:"varint,70,opt,name=undeletions,proto3" json:"undeletions,omitempty"`                                             // how often it, or one of its checkpoints, has come back from the trash
+	Head               string            `protobuf:"bytes,6,opt,name=head,proto3" json:"head,omitempty"`
+	BaseLayer          string            `protobuf:"bytes,300,opt,name=base_layer,json=baseLayer,proto3" json:"base_layer,omitempty"` // until the first checkpoint: the top layer of `head`, for a pin with `cited_sandbox`
+	Writer             string            `protobuf:"bytes,7,opt,name=writer,proto3" json:"writer,omitempty"`                          // the holder that has it open; empty if there is none, or that one is fenced
+	WriterHost         string            `protobuf:"bytes,8,opt,name=writer_host,json=writerHost,proto3" json:"writer_host,omitempty"`
+	CreatedUnixMs      int64             `protobuf:"varint,9,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	ExpiresUnixMs      int64             `protobuf:"varint,10,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // it is deleted after this time, once it has no writer; 0 is never
+	ExpiryVersion      int64             `protobuf:"varint,13,opt,name=expiry_version,json=expiryVersion,proto3" json:"expiry_version,omitempty"`   // how often the expiry has been set since the creation
+	Deleted            bool              `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	TrashedUntilUnixMs int64             `protobuf:"varint,12,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"`                    // if it is in the trash: the time until which its deletion can be undone
+	DeletedUnixMs      int64             `protobuf:"varint,160,opt,name=deleted_unix_ms,json=deletedUnixMs,proto3" json:"deleted_unix_ms,omitempty"`                                    // if it is in the trash: when it was deleted
+	Undeletions        uint64            `protobuf:"varint,70,opt,name=undeletions,proto3" json:"undeletions,omitempty"`                                                                // how often it, or one of its checkpoints, has come back from the trash
+	Labels             map[string]string `protobuf:"bytes,65,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as it was created with
+	Parent             string            `protobuf:"bytes,66,opt,name=parent,proto3" json:"parent,omitempty"`                                                                           // the ID of the sandbox from which it was forked, which may be gone; empty if it was made from a snapshot
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -199,6 +201,20 @@ func (x *Sandbox) GetUndeletions() uint64 {
 	return 0
 }
 
+func (x *Sandbox) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Sandbox) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
 // The sandbox as it is now, which for a retry may be later than the request left it.
 type SandboxResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -253,7 +269,7 @@ func (x *SandboxResponse) GetAnchors() uint32 {
 }
 
 // Creates or forks a sandbox. A request with a new token succeeds too, if the sandbox
-// that has the name starts from the same layers and has no checkpoint yet. If the source is gone, that sandbox must have been made from it.
+// that has the name starts from the same layers, has the same labels, and has no checkpoint yet. If the source is gone, that sandbox must have been made from it.
 type CreateSandboxRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -263,8 +279,10 @@ type CreateSandboxRequest struct {
 	TtlMs  int64  `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // it expires after this long; 0 is never. A sandbox that an earlier request made then lasts at least as long.
 	// The name that the caller has resolved to `source`. A retry is then compared by it, and so outlasts a move of the name.
 	// If the name is gone, send it as `source` too.
-	SourceName    string  `protobuf:"bytes,5,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
-	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	SourceName string `protobuf:"bytes,5,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
+	// These never change, and neither its forks nor its checkpoints inherit them. Names and values may have 512 bytes together.
+	Labels        map[string]string `protobuf:"bytes,65,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Caller        *Caller           `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +350,13 @@ func (x *CreateSandboxRequest) GetSourceName() string {
 		return x.SourceName
 	}
 	return ""
+}
+
+func (x *CreateSandboxRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 func (x *CreateSandboxRequest) GetCaller() *Caller {
@@ -411,8 +436,11 @@ type ListSandboxesRequest struct {
 	PageToken string                 `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Lists only those that this host has open, or had open when it was fenced and nobody has opened since. The latter have no `writer`.
 	// With no `namespace`, it covers all that the caller may read. It reads every sandbox, so go on even after an empty page.
-	Host          string  `protobuf:"bytes,360,opt,name=host,proto3" json:"host,omitempty"`
-	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	Host string `protobuf:"bytes,360,opt,name=host,proto3" json:"host,omitempty"`
+	// With either of these, go on even after an empty page too.
+	Labels        map[string]string `protobuf:"bytes,65,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only those that have all of these
+	Parent        string            `protobuf:"bytes,66,opt,name=parent,proto3" json:"parent,omitempty"`                                                                           // only the forks of the sandbox with this ID
+	Caller        *Caller           `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                                                                           // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +506,20 @@ func (x *ListSandboxesRequest) GetPageToken() string {
 func (x *ListSandboxesRequest) GetHost() string {
 	if x != nil {
 		return x.Host
+	}
+	return ""
+}
+
+func (x *ListSandboxesRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *ListSandboxesRequest) GetParent() string {
+	if x != nil {
+		return x.Parent
 	}
 	return ""
 }
@@ -1195,10 +1237,11 @@ type CreateSandboxesRequest struct {
 	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Names []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	// These are as in CreateSandboxRequest.
-	Source        string  `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
-	TtlMs         int64   `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	SourceName    string  `protobuf:"bytes,5,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
-	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	Source        string            `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	TtlMs         int64             `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	SourceName    string            `protobuf:"bytes,5,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,65,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Caller        *Caller           `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1266,6 +1309,13 @@ func (x *CreateSandboxesRequest) GetSourceName() string {
 		return x.SourceName
 	}
 	return ""
+}
+
+func (x *CreateSandboxesRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 func (x *CreateSandboxesRequest) GetCaller() *Caller {
@@ -1454,7 +1504,7 @@ var File_sandbox_proto protoreflect.FileDescriptor
 
 const file_sandbox_proto_rawDesc = "" +
 	"\n" +
-	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\fticket.proto\"\x83\x04\n" +
+	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\fticket.proto\"\x90\x05\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1476,30 +1526,44 @@ const file_sandbox_proto_rawDesc = "" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x121\n" +
 	"\x15trashed_until_unix_ms\x18\f \x01(\x03R\x12trashedUntilUnixMs\x12'\n" +
 	"\x0fdeleted_unix_ms\x18\xa0\x01 \x01(\x03R\rdeletedUnixMs\x12 \n" +
-	"\vundeletions\x18F \x01(\x04R\vundeletions\"[\n" +
+	"\vundeletions\x18F \x01(\x04R\vundeletions\x128\n" +
+	"\x06labels\x18A \x03(\v2 .tidemark.v1.Sandbox.LabelsEntryR\x06labels\x12\x16\n" +
+	"\x06parent\x18B \x01(\tR\x06parent\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"[\n" +
 	"\x0fSandboxResponse\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.tidemark.v1.SandboxR\asandbox\x12\x18\n" +
-	"\aanchors\x18\x02 \x01(\rR\aanchors\"\xbd\x01\n" +
+	"\aanchors\x18\x02 \x01(\rR\aanchors\"\xbf\x02\n" +
 	"\x14CreateSandboxRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\x12\x1f\n" +
 	"\vsource_name\x18\x05 \x01(\tR\n" +
-	"sourceName\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"s\n" +
+	"sourceName\x12E\n" +
+	"\x06labels\x18A \x03(\v2-.tidemark.v1.CreateSandboxRequest.LabelsEntryR\x06labels\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"s\n" +
 	"\x11GetSandboxRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x17\n" +
 	"\aor_gone\x18F \x01(\bR\x06orGone\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xcc\x01\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xe6\x02\n" +
 	"\x14ListSandboxesRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12\x13\n" +
-	"\x04host\x18\xe8\x02 \x01(\tR\x04host\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"s\n" +
+	"\x04host\x18\xe8\x02 \x01(\tR\x04host\x12E\n" +
+	"\x06labels\x18A \x03(\v2-.tidemark.v1.ListSandboxesRequest.LabelsEntryR\x06labels\x12\x16\n" +
+	"\x06parent\x18B \x01(\tR\x06parent\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"s\n" +
 	"\x15ListSandboxesResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.tidemark.v1.SandboxR\tsandboxes\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9b\x01\n" +
@@ -1560,15 +1624,19 @@ const file_sandbox_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x12/\n" +
 	"\x13expected_generation\x18\x03 \x01(\x04R\x12expectedGeneration\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xc1\x01\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xc5\x02\n" +
 	"\x16CreateSandboxesRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\x12\x1f\n" +
 	"\vsource_name\x18\x05 \x01(\tR\n" +
-	"sourceName\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x9a\x01\n" +
+	"sourceName\x12G\n" +
+	"\x06labels\x18A \x03(\v2/.tidemark.v1.CreateSandboxesRequest.LabelsEntryR\x06labels\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9a\x01\n" +
 	"\x16DeleteSandboxesRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12=\n" +
 	"\brequests\x18\x02 \x03(\v2!.tidemark.v1.DeleteSandboxRequestR\brequests\x12+\n" +
@@ -1607,7 +1675,7 @@ func file_sandbox_proto_rawDescGZIP() []byte {
 	return file_sandbox_proto_rawDescData
 }
 
-var file_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_sandbox_proto_goTypes = []any{
 	(*Sandbox)(nil),                 // 0: tidemark.v1.Sandbox
 	(*SandboxResponse)(nil),         // 1: tidemark.v1.SandboxResponse
@@ -1628,58 +1696,66 @@ var file_sandbox_proto_goTypes = []any{
 	(*DeleteSandboxesRequest)(nil),  // 16: tidemark.v1.DeleteSandboxesRequest
 	(*SandboxesResponse)(nil),       // 17: tidemark.v1.SandboxesResponse
 	(*SandboxResult)(nil),           // 18: tidemark.v1.SandboxResult
-	(*Caller)(nil),                  // 19: tidemark.v1.Caller
-	(*Settlement)(nil),              // 20: tidemark.v1.Settlement
-	(TrashMode)(0),                  // 21: tidemark.v1.TrashMode
-	(*ListSnapshotsResponse)(nil),   // 22: tidemark.v1.ListSnapshotsResponse
+	nil,                             // 19: tidemark.v1.Sandbox.LabelsEntry
+	nil,                             // 20: tidemark.v1.CreateSandboxRequest.LabelsEntry
+	nil,                             // 21: tidemark.v1.ListSandboxesRequest.LabelsEntry
+	nil,                             // 22: tidemark.v1.CreateSandboxesRequest.LabelsEntry
+	(*Caller)(nil),                  // 23: tidemark.v1.Caller
+	(*Settlement)(nil),              // 24: tidemark.v1.Settlement
+	(TrashMode)(0),                  // 25: tidemark.v1.TrashMode
+	(*ListSnapshotsResponse)(nil),   // 26: tidemark.v1.ListSnapshotsResponse
 }
 var file_sandbox_proto_depIdxs = []int32{
-	0,  // 0: tidemark.v1.SandboxResponse.sandbox:type_name -> tidemark.v1.Sandbox
-	19, // 1: tidemark.v1.CreateSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	19, // 2: tidemark.v1.GetSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	19, // 3: tidemark.v1.ListSandboxesRequest.caller:type_name -> tidemark.v1.Caller
-	0,  // 4: tidemark.v1.ListSandboxesResponse.sandboxes:type_name -> tidemark.v1.Sandbox
-	19, // 5: tidemark.v1.ListCheckpointsRequest.caller:type_name -> tidemark.v1.Caller
-	20, // 6: tidemark.v1.CloseSandboxResponse.settlement:type_name -> tidemark.v1.Settlement
-	19, // 7: tidemark.v1.RollBackSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	19, // 8: tidemark.v1.SetSandboxExpiryRequest.caller:type_name -> tidemark.v1.Caller
-	21, // 9: tidemark.v1.DeleteSandboxRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	19, // 10: tidemark.v1.DeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	19, // 11: tidemark.v1.UndeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	19, // 12: tidemark.v1.CreateSandboxesRequest.caller:type_name -> tidemark.v1.Caller
-	13, // 13: tidemark.v1.DeleteSandboxesRequest.requests:type_name -> tidemark.v1.DeleteSandboxRequest
-	19, // 14: tidemark.v1.DeleteSandboxesRequest.caller:type_name -> tidemark.v1.Caller
-	18, // 15: tidemark.v1.SandboxesResponse.results:type_name -> tidemark.v1.SandboxResult
-	0,  // 16: tidemark.v1.SandboxResult.sandbox:type_name -> tidemark.v1.Sandbox
-	2,  // 17: tidemark.v1.SandboxService.CreateSandbox:input_type -> tidemark.v1.CreateSandboxRequest
-	3,  // 18: tidemark.v1.SandboxService.GetSandbox:input_type -> tidemark.v1.GetSandboxRequest
-	4,  // 19: tidemark.v1.SandboxService.ListSandboxes:input_type -> tidemark.v1.ListSandboxesRequest
-	6,  // 20: tidemark.v1.SandboxService.ListCheckpoints:input_type -> tidemark.v1.ListCheckpointsRequest
-	7,  // 21: tidemark.v1.SandboxService.ConfirmSandbox:input_type -> tidemark.v1.ConfirmSandboxRequest
-	9,  // 22: tidemark.v1.SandboxService.CloseSandbox:input_type -> tidemark.v1.CloseSandboxRequest
-	11, // 23: tidemark.v1.SandboxService.RollBackSandbox:input_type -> tidemark.v1.RollBackSandboxRequest
-	12, // 24: tidemark.v1.SandboxService.SetSandboxExpiry:input_type -> tidemark.v1.SetSandboxExpiryRequest
-	13, // 25: tidemark.v1.SandboxService.DeleteSandbox:input_type -> tidemark.v1.DeleteSandboxRequest
-	14, // 26: tidemark.v1.SandboxService.UndeleteSandbox:input_type -> tidemark.v1.UndeleteSandboxRequest
-	15, // 27: tidemark.v1.SandboxService.CreateSandboxes:input_type -> tidemark.v1.CreateSandboxesRequest
-	16, // 28: tidemark.v1.SandboxService.DeleteSandboxes:input_type -> tidemark.v1.DeleteSandboxesRequest
-	1,  // 29: tidemark.v1.SandboxService.CreateSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 30: tidemark.v1.SandboxService.GetSandbox:output_type -> tidemark.v1.SandboxResponse
-	5,  // 31: tidemark.v1.SandboxService.ListSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	22, // 32: tidemark.v1.SandboxService.ListCheckpoints:output_type -> tidemark.v1.ListSnapshotsResponse
-	8,  // 33: tidemark.v1.SandboxService.ConfirmSandbox:output_type -> tidemark.v1.ConfirmSandboxResponse
-	10, // 34: tidemark.v1.SandboxService.CloseSandbox:output_type -> tidemark.v1.CloseSandboxResponse
-	1,  // 35: tidemark.v1.SandboxService.RollBackSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 36: tidemark.v1.SandboxService.SetSandboxExpiry:output_type -> tidemark.v1.SandboxResponse
-	1,  // 37: tidemark.v1.SandboxService.DeleteSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 38: tidemark.v1.SandboxService.UndeleteSandbox:output_type -> tidemark.v1.SandboxResponse
-	17, // 39: tidemark.v1.SandboxService.CreateSandboxes:output_type -> tidemark.v1.SandboxesResponse
-	17, // 40: tidemark.v1.SandboxService.DeleteSandboxes:output_type -> tidemark.v1.SandboxesResponse
-	29, // [29:41] is the sub-list for method output_type
-	17, // [17:29] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 0: tidemark.v1.Sandbox.labels:type_name -> tidemark.v1.Sandbox.LabelsEntry
+	0,  // 1: tidemark.v1.SandboxResponse.sandbox:type_name -> tidemark.v1.Sandbox
+	20, // 2: tidemark.v1.CreateSandboxRequest.labels:type_name -> tidemark.v1.CreateSandboxRequest.LabelsEntry
+	23, // 3: tidemark.v1.CreateSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	23, // 4: tidemark.v1.GetSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	21, // 5: tidemark.v1.ListSandboxesRequest.labels:type_name -> tidemark.v1.ListSandboxesRequest.LabelsEntry
+	23, // 6: tidemark.v1.ListSandboxesRequest.caller:type_name -> tidemark.v1.Caller
+	0,  // 7: tidemark.v1.ListSandboxesResponse.sandboxes:type_name -> tidemark.v1.Sandbox
+	23, // 8: tidemark.v1.ListCheckpointsRequest.caller:type_name -> tidemark.v1.Caller
+	24, // 9: tidemark.v1.CloseSandboxResponse.settlement:type_name -> tidemark.v1.Settlement
+	23, // 10: tidemark.v1.RollBackSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	23, // 11: tidemark.v1.SetSandboxExpiryRequest.caller:type_name -> tidemark.v1.Caller
+	25, // 12: tidemark.v1.DeleteSandboxRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	23, // 13: tidemark.v1.DeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	23, // 14: tidemark.v1.UndeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	22, // 15: tidemark.v1.CreateSandboxesRequest.labels:type_name -> tidemark.v1.CreateSandboxesRequest.LabelsEntry
+	23, // 16: tidemark.v1.CreateSandboxesRequest.caller:type_name -> tidemark.v1.Caller
+	13, // 17: tidemark.v1.DeleteSandboxesRequest.requests:type_name -> tidemark.v1.DeleteSandboxRequest
+	23, // 18: tidemark.v1.DeleteSandboxesRequest.caller:type_name -> tidemark.v1.Caller
+	18, // 19: tidemark.v1.SandboxesResponse.results:type_name -> tidemark.v1.SandboxResult
+	0,  // 20: tidemark.v1.SandboxResult.sandbox:type_name -> tidemark.v1.Sandbox
+	2,  // 21: tidemark.v1.SandboxService.CreateSandbox:input_type -> tidemark.v1.CreateSandboxRequest
+	3,  // 22: tidemark.v1.SandboxService.GetSandbox:input_type -> tidemark.v1.GetSandboxRequest
+	4,  // 23: tidemark.v1.SandboxService.ListSandboxes:input_type -> tidemark.v1.ListSandboxesRequest
+	6,  // 24: tidemark.v1.SandboxService.ListCheckpoints:input_type -> tidemark.v1.ListCheckpointsRequest
+	7,  // 25: tidemark.v1.SandboxService.ConfirmSandbox:input_type -> tidemark.v1.ConfirmSandboxRequest
+	9,  // 26: tidemark.v1.SandboxService.CloseSandbox:input_type -> tidemark.v1.CloseSandboxRequest
+	11, // 27: tidemark.v1.SandboxService.RollBackSandbox:input_type -> tidemark.v1.RollBackSandboxRequest
+	12, // 28: tidemark.v1.SandboxService.SetSandboxExpiry:input_type -> tidemark.v1.SetSandboxExpiryRequest
+	13, // 29: tidemark.v1.SandboxService.DeleteSandbox:input_type -> tidemark.v1.DeleteSandboxRequest
+	14, // 30: tidemark.v1.SandboxService.UndeleteSandbox:input_type -> tidemark.v1.UndeleteSandboxRequest
+	15, // 31: tidemark.v1.SandboxService.CreateSandboxes:input_type -> tidemark.v1.CreateSandboxesRequest
+	16, // 32: tidemark.v1.SandboxService.DeleteSandboxes:input_type -> tidemark.v1.DeleteSandboxesRequest
+	1,  // 33: tidemark.v1.SandboxService.CreateSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 34: tidemark.v1.SandboxService.GetSandbox:output_type -> tidemark.v1.SandboxResponse
+	5,  // 35: tidemark.v1.SandboxService.ListSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	26, // 36: tidemark.v1.SandboxService.ListCheckpoints:output_type -> tidemark.v1.ListSnapshotsResponse
+	8,  // 37: tidemark.v1.SandboxService.ConfirmSandbox:output_type -> tidemark.v1.ConfirmSandboxResponse
+	10, // 38: tidemark.v1.SandboxService.CloseSandbox:output_type -> tidemark.v1.CloseSandboxResponse
+	1,  // 39: tidemark.v1.SandboxService.RollBackSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 40: tidemark.v1.SandboxService.SetSandboxExpiry:output_type -> tidemark.v1.SandboxResponse
+	1,  // 41: tidemark.v1.SandboxService.DeleteSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 42: tidemark.v1.SandboxService.UndeleteSandbox:output_type -> tidemark.v1.SandboxResponse
+	17, // 43: tidemark.v1.SandboxService.CreateSandboxes:output_type -> tidemark.v1.SandboxesResponse
+	17, // 44: tidemark.v1.SandboxService.DeleteSandboxes:output_type -> tidemark.v1.SandboxesResponse
+	33, // [33:45] is the sub-list for method output_type
+	21, // [21:33] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_sandbox_proto_init() }
@@ -1695,7 +1771,7 @@ func file_sandbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sandbox_proto_rawDesc), len(file_sandbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

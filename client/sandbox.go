@@ -20,6 +20,8 @@ type SandboxOptions struct {
 	Source string
 	// TTL, if set, has the cluster delete the sandbox after this long, once it has no writer.
 	TTL time.Duration
+	// Labels never change. Their names and values may have 512 bytes together.
+	Labels map[string]string
 }
 
 // CreateSandbox creates or forks a sandbox with a name like "acme/box". If the name is taken, it fails
@@ -31,7 +33,7 @@ func (c *Client) CreateSandbox(ctx context.Context, name string, o SandboxOption
 	}
 	create := func(source string) (*api.Sandbox, error) {
 		return sandboxIn(c.rpc.CreateSandbox(ctx, &api.CreateSandboxRequest{
-			Token: ids.NewToken().String(), Name: name, Source: source, SourceName: sourceName, TtlMs: milliseconds(o.TTL),
+			Token: ids.NewToken().String(), Name: name, Source: source, SourceName: sourceName, TtlMs: milliseconds(o.TTL), Labels: o.Labels,
 		}))
 	}
 	box, err := withSourceID(ctx, c, o.Source, create)
@@ -78,19 +80,12 @@ func (c *Client) SandboxID(ctx context.Context, sandbox string) (string, error) 
 
 // Sandboxes lists a namespace's sandboxes, shard by shard.
 func (c *Client) Sandboxes(ctx context.Context, namespace string) iter.Seq2[*api.Sandbox, error] {
-	return c.listSandboxes(ctx, namespace, false)
+	return c.FindSandboxes(ctx, SandboxQuery{Namespace: namespace})
 }
 
 // DeletedSandboxes lists a namespace's sandboxes that are in the trash.
 func (c *Client) DeletedSandboxes(ctx context.Context, namespace string) iter.Seq2[*api.Sandbox, error] {
-	return c.listSandboxes(ctx, namespace, true)
-}
-
-func (c *Client) listSandboxes(ctx context.Context, namespace string, deleted bool) iter.Seq2[*api.Sandbox, error] {
-	return pages(func(token string) ([]*api.Sandbox, string, error) {
-		resp, err := c.rpc.ListSandboxes(ctx, &api.ListSandboxesRequest{Namespace: namespace, Deleted: deleted, PageSize: pageSize, PageToken: token})
-		return resp.GetSandboxes(), resp.GetNextPageToken(), err
-	})
+	return c.FindSandboxes(ctx, SandboxQuery{Namespace: namespace, Deleted: true})
 }
 
 // Checkpoints lists the checkpoints of the sandbox with an ID, oldest first.

@@ -13,7 +13,7 @@ import (
 // the results are in the order of the names. If ctx ends first, those that are still undecided have api.Unavailable
 // or api.Overloaded. A second call is safe, since a sandbox that is what it would make counts as a success.
 func (c *Client) CreateSandboxes(ctx context.Context, names []string, o SandboxOptions) ([]*api.SandboxResult, error) {
-	req := &api.CreateSandboxesRequest{Token: ids.NewToken().String(), TtlMs: milliseconds(o.TTL)}
+	req := &api.CreateSandboxesRequest{Token: ids.NewToken().String(), TtlMs: milliseconds(o.TTL), Labels: o.Labels}
 	var err error
 	if IsName(o.Source) {
 		req.Source, err = c.Resolve(ctx, o.Source)

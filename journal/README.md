@@ -35,6 +35,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Names, labels and times](names.md)
 - [Names without shard 0](names-without-shard-0.md)
 - [A sandbox is a row](sandboxes.md)
+- [A sandbox's labels and parent](sandbox-labels.md)
 - [What a scheduler needs](a-schedulers-calls.md)
 - [The agent's receipts](receipts.md)
 - [The VM's record](the-vms-record.md)

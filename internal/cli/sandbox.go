@@ -25,6 +25,12 @@ func (p *printer) printSandbox(box *api.Sandbox, err error) error {
 	p.row("head", cmp.Or(box.Head, "none"))
 	p.row("writer", describeWriter(box))
 	p.row("created", timeOf(box.CreatedUnixMs))
+	if box.Parent != "" {
+		p.row("parent", box.Parent)
+	}
+	if len(box.Labels) > 0 {
+		p.row("labels", labelList(box.Labels))
+	}
 	if box.ExpiresUnixMs != 0 {
 		p.row("expires", timeOf(box.ExpiresUnixMs))
 	}

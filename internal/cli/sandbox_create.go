@@ -40,9 +40,10 @@ It takes up to 1,000 new names, which all start from the same checkpoint. Each s
 func createsSandbox(cmd *cobra.Command, parse func(args []string) (names []string, source string)) {
 	var ttl age
 	cmd.Flags().Var(&ttl, "ttl", "have the cluster delete the sandbox after this long, such as 12h or 30d, once it has no writer")
+	labels := cmd.Flags().StringToString("label", nil, "a `NAME=VALUE` to give the sandbox; repeat it for more")
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		names, source := parse(args)
-		o := client.SandboxOptions{Source: source, TTL: time.Duration(ttl)}
+		o := client.SandboxOptions{Source: source, TTL: time.Duration(ttl), Labels: *labels}
 		if len(names) == 1 {
 			return r.printSandbox(r.CreateSandbox(ctx, names[0], o))
 		}

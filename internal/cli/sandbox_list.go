@@ -49,6 +49,8 @@ func sandboxList() *cobra.Command {
 	namespace := cmd.Flags().String("namespace", "", `another way to give the namespace (default: a user's own, or else "default")`)
 	deleted := cmd.Flags().Bool("deleted", false, "list those in the trash instead")
 	host := cmd.Flags().String("host", "", "list those that this `HOST` has open, or had when it was fenced, by default in all namespaces")
+	labels := cmd.Flags().StringToString("label", nil, "only those with this `NAME=VALUE`; repeat it to require more")
+	parent := cmd.Flags().String("parent", "", "only the forks of this `SANDBOX`")
 	cmd.MarkFlagsMutuallyExclusive("host", "deleted")
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		if len(args) == 1 {
@@ -69,7 +71,8 @@ func sandboxList() *cobra.Command {
 			r.heading("NAME", "GENERATION", "SEQUENCE", "HEAD", "WRITER")
 		}
 		for _, namespace := range namespaces {
-			if err := r.listSandboxes(ctx, namespace, *host, *deleted); err != nil {
+			query := client.SandboxQuery{Namespace: namespace, Host: *host, Deleted: *deleted, Labels: *labels, Parent: *parent}
+			if err := r.listSandboxes(ctx, query); err != nil {
 				return err
 			}
 		}
@@ -78,15 +81,12 @@ func sandboxList() *cobra.Command {
 	return cmd
 }
 
-func (r *remote) listSandboxes(ctx context.Context, namespace, host string, deleted bool) error {
-	if deleted {
-		return printAll(&r.printer, r.DeletedSandboxes(ctx, namespace), func(box *api.Sandbox) []any {
+func (r *remote) listSandboxes(ctx context.Context, query client.SandboxQuery) error {
+	listing := r.FindSandboxes(ctx, query)
+	if query.Deleted {
+		return printAll(&r.printer, listing, func(box *api.Sandbox) []any {
 			return []any{box.Name, box.Id, box.Sequence, timeOf(box.TrashedUntilUnixMs)}
 		})
-	}
-	listing := r.Sandboxes(ctx, namespace)
-	if host != "" {
-		listing = r.HostSandboxes(ctx, host, namespace)
 	}
 	return printAll(&r.printer, listing, func(box *api.Sandbox) []any {
 		return []any{box.Name, box.Generation, box.Sequence, box.Head, describeWriter(box)}

@@ -76,6 +76,7 @@ func (c calls) ListSandboxes(ctx context.Context, req *api.ListSandboxesRequest)
 		page, err := c.Peers().ListShardSandboxes(ctx, &api.ListShardSandboxesRequest{
 			Shard: shard, Request: &api.ListSandboxesRequest{
 				Namespace: req.Namespace, Deleted: req.Deleted, Host: req.Host, Caller: req.Caller, PageSize: size, PageToken: after,
+				Labels: req.Labels, Parent: req.Parent,
 			},
 		})
 		return page.GetSandboxes(), page.GetNextPageToken(), err

@@ -39,7 +39,7 @@ func (c calls) CreateSandboxes(ctx context.Context, req *api.CreateSandboxesRequ
 			return nil, err
 		}
 		part := &api.CreateSandboxRequest{
-			Token: token.Part(name).String(), Name: name, Source: req.Source, SourceName: req.SourceName, TtlMs: req.TtlMs, Caller: req.Caller,
+			Token: token.Part(name).String(), Name: name, Source: req.Source, SourceName: req.SourceName, TtlMs: req.TtlMs, Labels: req.Labels, Caller: req.Caller,
 		}
 		return c.Peers().PlaceSandbox(ctx, &api.PlaceSandboxRequest{Shard: anchor, Request: part, Anchors: anchors, Source: source})
 	}), nil

@@ -165,12 +165,13 @@ func (s *Shard) ListShardSandboxes(ctx context.Context, shardReq *api.ListShardS
 	namespace := f.namespace(req.GetNamespace())
 	after := optional(f, "page_token", req.GetPageToken(), parseCursor)
 	size := f.pageSize(req.GetPageSize())
+	filter := f.sandboxFilter(req)
 	if f.err != nil {
 		return nil, f.err
 	}
 	return look(ctx, s, func(view catalog.Committed) (*api.ListSandboxesResponse, error) {
 		reply := &api.ListSandboxesResponse{}
-		page, next := sandbox.List(view.View, namespace, req.GetDeleted(), after, size)
+		page, next := sandbox.Search(view.View, namespace, req.GetDeleted(), filter, after, size)
 		if next.Serial != 0 {
 			reply.NextPageToken = fmt.Sprintf("%d.%s", next.Serial, next.Own)
 		}
@@ -242,6 +243,7 @@ func sandboxReply(v *schema.View, box schema.Sandbox) *api.Sandbox {
 	if sandbox.HasWriter(v, box) {
 		reply.Writer = box.Writer
 	}
+	showLabelsAndParent(reply, box)
 	return reply
 }
 

@@ -66,6 +66,7 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 		Name:    name,
 		From:    schema.Provenance{Sandbox: source.sandbox, Name: req.GetSourceName()},
 		TTL:     f.lifetime("ttl_ms", req.GetTtlMs()),
+		Labels:  f.sandboxLabels(req.GetLabels()),
 		Anchors: f.anchors(placed.Anchors),
 	}
 	creation.Request = f.fingerprint(req.GetToken())

@@ -30,6 +30,7 @@ func (s *Shard) listHostSandboxes(ctx context.Context, req *api.ListSandboxesReq
 	f.namespace(req.Namespace)
 	after := optional(f, "page_token", req.PageToken, parsePageNumber)
 	size := f.pageSize(req.PageSize)
+	filter := f.sandboxFilter(req)
 	if req.Deleted {
 		f.reject("deleted", "no sandbox in the trash is on a host")
 	}
@@ -42,7 +43,7 @@ func (s *Shard) listHostSandboxes(ctx context.Context, req *api.ListSandboxesReq
 	var next uint64
 	candidates, err := look(ctx, s, func(view catalog.Committed) (*[]placedSandbox, error) {
 		var found []placedSandbox
-		found, next = s.findPlaced(view, req, after)
+		found, next = s.findPlaced(view, req, filter, after)
 		return &found, nil
 	})
 	if err != nil {
@@ -69,10 +70,11 @@ func (s *Shard) listHostSandboxes(ctx context.Context, req *api.ListSandboxesReq
 }
 
 // findPlaced also returns the sandboxes whose writers are too new for this node to know their hosts.
-func (s *Shard) findPlaced(view catalog.Committed, req *api.ListSandboxesRequest, after uint64) (found []placedSandbox, next uint64) {
+func (s *Shard) findPlaced(view catalog.Committed, req *api.ListSandboxesRequest, filter sandbox.Filter, after uint64) (found []placedSandbox, next uint64) {
 	placed, next := sandbox.Placed(view.View, after, sandboxesPerSearch, readAccess(req.Caller))
 	for _, box := range placed {
-		if req.Namespace != "" && box.Name.Namespace != req.Namespace {
+		isElsewhere := req.Namespace != "" && box.Name.Namespace != req.Namespace
+		if isElsewhere || !filter.Takes(box) {
 			continue
 		}
 		writer, _ := ids.ParseHolder(box.Writer) // The catalog has written it.

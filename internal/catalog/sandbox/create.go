@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
@@ -66,6 +67,7 @@ type Creation struct {
 	Name   ids.SandboxName
 	Source Source
 	From   schema.Provenance
+	Labels []schema.Label
 	TTL    int64 // in milliseconds; 0 if it does not expire
 	// Anchors is the number of anchors.
 	Anchors int
@@ -121,6 +123,7 @@ func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbo
 	box := schema.Sandbox{
 		ID: ids.Sandbox{Shard: tx.Shard, Serial: serial}, Name: req.Name, Generation: serial,
 		Head: req.Source.Snapshot, Base: schema.Base{Layer: req.Source.Layer, Key: req.Source.Key},
+		Parent: req.From.Sandbox, Labels: req.Labels,
 		Created: tx.Env.Now, Expires: policy.ExpiryAfter(&tx.Tx, req.Token, req.TTL),
 	}
 	if req.IsFork() { // A snapshot's name moves, so it says nothing of what a later request would make.
@@ -154,7 +157,7 @@ func prolong(tx *catalog.Tx, box schema.Sandbox, expires int64) {
 // wouldMake reports whether a sandbox is what the request asks for. A caller
 // that has crashed and lost its token can then simply ask again.
 func (req Creation) wouldMake(box schema.Sandbox) bool {
-	isUnchanged := box.Sequence == 0 && req.hasSourceOf(box)
+	isUnchanged := box.Sequence == 0 && req.hasSourceOf(box) && slices.Equal(box.Labels, req.Labels)
 	return isUnchanged && (box.Expires == 0) == (req.TTL == 0)
 }
 

@@ -44,6 +44,9 @@ type Sandbox struct {
 	Head ids.Snapshot
 	// Base is zero once there is a checkpoint, and in an empty sandbox.
 	Base Base
+	// Parent is the sandbox from which it was forked, if any. Formats before 13 did not record it.
+	Parent ids.Sandbox
+	Labels []Label // sorted by name; they never change
 	// Lost says that its head or base was given up, and lists it for the operator. Earlier formats did not set it, so no rule relies on it.
 	Lost bool
 
@@ -110,7 +113,8 @@ func (s *Sandbox) fields(c *codec) {
 	number(c, &s.TrashedUntil)
 	newer(c, s.ID.Serial, &s.Stamp)
 	hasProvenance := s.Base.From != Provenance{}
-	hasLastFields := s.Lost || s.Undeletions != 0
+	hasOrigin := s.Parent.Serial != 0 || len(s.Labels) > 0
+	hasLastFields := s.Lost || s.Undeletions != 0 || hasOrigin
 	if c.optional(s.Undeleted != 0 || hasProvenance || hasLastFields) {
 		number(c, &s.Undeleted)
 		number(c, &s.UndeletedSequence)
@@ -123,8 +127,16 @@ func (s *Sandbox) fields(c *codec) {
 	if c.optional(hasLastFields) {
 		c.flags(&s.Lost, &s.NeedsCount)
 	}
-	if c.optional(s.Undeletions != 0) {
+	if c.optional(s.Undeletions != 0 || hasOrigin) {
 		number(c, &s.Undeletions)
+	}
+	if c.optional(hasOrigin) {
+		number(c, &s.Parent.Shard)
+		number(c, &s.Parent.Serial)
+		list(c, &s.Labels, func(l *Label, c *codec) {
+			c.text(&l.Name)
+			c.text(&l.Value)
+		})
 	}
 }
 

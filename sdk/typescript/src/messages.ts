@@ -407,7 +407,7 @@ export interface CreateApiKeyResponse {
 }
 
 /** Creates or forks a sandbox. A request with a new token succeeds too, if the sandbox
- * that has the name starts from the same layers and has no checkpoint yet. If the source is gone, that sandbox must have been made from it. */
+ * that has the name starts from the same layers, has the same labels, and has no checkpoint yet. If the source is gone, that sandbox must have been made from it. */
 export interface CreateSandboxRequest {
   token: string;
   name: string;
@@ -418,6 +418,8 @@ export interface CreateSandboxRequest {
   /** The name that the caller has resolved to `source`. A retry is then compared by it, and so outlasts a move of the name.
    * If the name is gone, send it as `source` too. */
   sourceName: string;
+  /** These never change, and neither its forks nor its checkpoints inherit them. Names and values may have 512 bytes together. */
+  labels: Record<string, string>;
   /** set by nodes */
   caller?: Caller;
 }
@@ -432,6 +434,7 @@ export interface CreateSandboxesRequest {
   source: string;
   ttlMs: number;
   sourceName: string;
+  labels: Record<string, string>;
   /** set by nodes */
   caller?: Caller;
 }
@@ -1187,6 +1190,11 @@ export interface ListSandboxesRequest {
   /** Lists only those that this host has open, or had open when it was fenced and nobody has opened since. The latter have no `writer`.
    * With no `namespace`, it covers all that the caller may read. It reads every sandbox, so go on even after an empty page. */
   host: string;
+  /** With either of these, go on even after an empty page too.
+   * only those that have all of these */
+  labels: Record<string, string>;
+  /** only the forks of the sandbox with this ID */
+  parent: string;
   /** set by nodes */
   caller?: Caller;
 }
@@ -1813,6 +1821,10 @@ export interface Sandbox {
   deletedUnixMs: number;
   /** how often it, or one of its checkpoints, has come back from the trash */
   undeletions: bigint;
+  /** as it was created with */
+  labels: Record<string, string>;
+  /** the ID of the sandbox from which it was forked, which may be gone; empty if it was made from a snapshot */
+  parent: string;
 }
 
 /** The condition on which a publish moves a sandbox's head. */

@@ -11,6 +11,17 @@ import type { CallOptions, TokenOptions } from "./transport.js";
 export interface CreateSandboxOptions extends TokenOptions {
   /** Has the cluster delete the sandbox after this long, once it has no writer. */
   ttlMs?: number;
+  /** These never change. Their names and values may have 512 bytes together. */
+  labels?: Record<string, string>;
+}
+
+export interface ListSandboxesOptions extends CallOptions {
+  /** Lists those in the trash instead. */
+  deleted?: boolean;
+  /** Lists only those that have all of these. */
+  labels?: Record<string, string>;
+  /** Lists only the forks of this sandbox, given by its ID or its name. */
+  parent?: string;
 }
 
 export interface DeleteSandboxOptions extends TokenOptions {
@@ -59,18 +70,18 @@ export class Sandboxes {
     return this.#create(name, original.id, options);
   }
 
-  async #create(name: string, source: string, { token = newToken(), ttlMs, ...options }: CreateSandboxOptions, sourceName?: string): Promise<Sandbox> {
-    return present((await this.service.createSandbox({ token, name, source, sourceName, ttlMs: milliseconds(ttlMs) }, options)).sandbox);
+  async #create(name: string, source: string, { token = newToken(), ttlMs, labels, ...options }: CreateSandboxOptions, sourceName?: string): Promise<Sandbox> {
+    return present((await this.service.createSandbox({ token, name, source, sourceName, ttlMs: milliseconds(ttlMs), labels }, options)).sandbox);
   }
 
   /**
    * Creates up to 1,000 sandboxes from one snapshot or sandbox, given by its ID or its name. Each succeeds or fails by itself, and its
    * result has its `sandbox`, or else a `reason` and a `message`. After the reason "unavailable" or "overloaded", repeat the call.
    */
-  async createMany(names: readonly string[], source: string, { token = newToken(), ttlMs, ...options }: CreateSandboxOptions = {}): Promise<SandboxResult[]> {
+  async createMany(names: readonly string[], source: string, { token = newToken(), ttlMs, labels, ...options }: CreateSandboxOptions = {}): Promise<SandboxResult[]> {
     if (!source) throw new TypeError("give a snapshot or a sandbox as the source");
     const id = await this.sourceId(source, options);
-    const request = { token, names: [...names], source: id, sourceName: id === source ? "" : source, ttlMs: milliseconds(ttlMs) };
+    const request = { token, names: [...names], source: id, sourceName: id === source ? "" : source, ttlMs: milliseconds(ttlMs), labels };
     return (await this.service.createSandboxes(request, options)).results;
   }
 
@@ -86,8 +97,9 @@ export class Sandboxes {
   }
 
   /** Lists a namespace's sandboxes, or with `deleted` those in its trash. */
-  async *list(namespace: string, { deleted = false, ...options }: CallOptions & { deleted?: boolean } = {}): AsyncGenerator<Sandbox> {
-    const request = { namespace: named(namespace), deleted, pageSize };
+  async *list(namespace: string, { deleted = false, labels, parent, ...options }: ListSandboxesOptions = {}): AsyncGenerator<Sandbox> {
+    if (parent === "") throw new TypeError("give a sandbox as the parent, or leave it out");
+    const request = { namespace: named(namespace), deleted, labels, parent: await this.sourceId(parent ?? "", options), pageSize };
     for await (const page of pages((pageToken) => this.service.listSandboxes({ ...request, pageToken }, options))) {
       yield* page.sandboxes;
     }

@@ -525,6 +525,7 @@ const schema: Schema = {
     source: { type: "string" },
     ttlMs: { type: "number" },
     sourceName: { type: "string" },
+    labels: { type: "string", shape: "map" },
     caller: { type: "Caller", shape: "optional" },
   },
   CreateSandboxesRequest: {
@@ -533,6 +534,7 @@ const schema: Schema = {
     source: { type: "string" },
     ttlMs: { type: "number" },
     sourceName: { type: "string" },
+    labels: { type: "string", shape: "map" },
     caller: { type: "Caller", shape: "optional" },
   },
   CreateVolumeRequest: {
@@ -957,6 +959,8 @@ const schema: Schema = {
     pageSize: { type: "number" },
     pageToken: { type: "string" },
     host: { type: "string" },
+    labels: { type: "string", shape: "map" },
+    parent: { type: "string" },
     caller: { type: "Caller", shape: "optional" },
   },
   ListSandboxesResponse: {
@@ -1283,6 +1287,8 @@ const schema: Schema = {
     trashedUntilUnixMs: { type: "number" },
     deletedUnixMs: { type: "number" },
     undeletions: { type: "bigint" },
+    labels: { type: "string", shape: "map" },
+    parent: { type: "string" },
   },
   SandboxCheckpoint: {
     sandbox: { type: "string" },

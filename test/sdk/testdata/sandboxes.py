@@ -33,6 +33,11 @@ results = sandboxes.create_many(["acme/one", rescued.name, "acme/two"], rescued.
 assert [result.reason for result in results] == ["", "already_exists", ""]
 gone = sandboxes.delete_many([result.sandbox for result in results if result.sandbox], purge=True)
 assert [result.sandbox and result.sandbox.deleted for result in gone] == [True, True]
+child = sandboxes.fork(rescued, "acme/child", labels={"search": "7", "move": "e4"})
+sandboxes.create_many(["acme/grandchild"], child.name, labels={"search": "7"})
+assert (child.parent, child.labels) == (rescued.id, {"search": "7", "move": "e4"})
+assert sorted(box.name for box in sandboxes.list("acme", labels={"search": "7"})) == ["acme/child", "acme/grandchild"]
+assert [box.name for box in sandboxes.list("acme", parent=child.name)] == ["acme/grandchild"]
 for box in list(sandboxes.list("acme")):
     sandboxes.delete(sandboxes.delete(box, trash_for=hour), purge=True)
 assert not list(sandboxes.list("acme", deleted=True))

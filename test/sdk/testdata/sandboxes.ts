@@ -64,6 +64,14 @@ assert.deepEqual(results.map(({ reason }) => reason), ["", "already_exists", ""]
 const gone = await sandboxes.deleteMany(results.flatMap(({ sandbox }) => sandbox ?? []), { purge: true });
 assert.deepEqual(gone.map(({ sandbox }) => sandbox?.deleted), [true, true]);
 
+const child = await sandboxes.fork(rescued, "acme/child", { labels: { search: "7", move: "e4" } });
+await sandboxes.createMany(["acme/grandchild"], child.name, { labels: { search: "7" } });
+assert.deepEqual([child.parent, { ...child.labels }], [rescued.id, { search: "7", move: "e4" }]);
+assert.deepEqual((await all(sandboxes.list("acme", { parent: child.name }))).map(({ name }) => name), ["acme/grandchild"]);
+const searched = await all(sandboxes.list("acme", { labels: { search: "7" } }));
+assert.deepEqual(searched.map(({ name }) => name).sort(), ["acme/child", "acme/grandchild"]);
+await sandboxes.deleteMany(searched, { purge: true });
+
 for (const [sandbox, text] of [[created, "one"], [fork, "two"], [rescued, "stale"]] as const) {
   const volume = await open("last", sandbox);
   assert.equal(readFileSync(volume.path("disk"), "utf8"), text);

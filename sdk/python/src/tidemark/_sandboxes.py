@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from datetime import timedelta
 
 from . import messages, services
@@ -10,6 +11,8 @@ from ._codec import milliseconds, present
 from ._listing import PAGE_SIZE, named, pages
 from ._tokens import new_token
 from .errors import NotFoundError
+
+_Labels = Mapping[str, str] | None
 
 
 class Sandboxes:
@@ -24,35 +27,47 @@ class Sandboxes:
         self.service = service
         self._resolve = resolve
 
-    def create(self, name: str, snapshot: str | None, *, ttl: timedelta | None = None, token: str | None = None) -> messages.Sandbox:
+    def create(
+        self, name: str, snapshot: str | None, *, ttl: timedelta | None = None, labels: _Labels = None, token: str | None = None
+    ) -> messages.Sandbox:
         """Creates a sandbox with a name like "acme/box", from a snapshot's ID or name. With None, it is empty.
 
         It raises AlreadyExistsError if the name is taken, unless that sandbox starts from the same layers and has no checkpoint yet.
+        Its `labels` never change, and their names and values may have 512 bytes together.
         """
         if snapshot == "":
             raise ValueError("give a snapshot, or None for an empty sandbox")
         if snapshot is None or ":" not in snapshot:
-            return self._create(name, snapshot or "", ttl, token)
+            return self._create(name, snapshot or "", ttl, labels, token)
         try:
             source = self._resolve(snapshot)
         except NotFoundError:
             if token is None:
                 raise
             source = snapshot  # The token may have its answer all the same.
-        return self._create(name, source, ttl, token, source_name=snapshot)
+        return self._create(name, source, ttl, labels, token, source_name=snapshot)
 
-    def fork(self, original: messages.Sandbox, name: str, *, ttl: timedelta | None = None, token: str | None = None) -> messages.Sandbox:
-        """It is `create` from the head that another sandbox has now."""
-        return self._create(name, original.id, ttl, token)
+    def fork(
+        self, original: messages.Sandbox, name: str, *, ttl: timedelta | None = None, labels: _Labels = None, token: str | None = None
+    ) -> messages.Sandbox:
+        """It is `create` from the head that another sandbox has now. That one becomes its `parent`."""
+        return self._create(name, original.id, ttl, labels, token)
 
-    def _create(self, name: str, source: str, ttl: timedelta | None, token: str | None, source_name: str = "") -> messages.Sandbox:
+    def _create(
+        self, name: str, source: str, ttl: timedelta | None, labels: _Labels, token: str | None, source_name: str = ""
+    ) -> messages.Sandbox:
         request = messages.CreateSandboxRequest(
-            token=token or new_token(), name=name, source=source, source_name=source_name, ttl_ms=milliseconds(ttl)
+            token=token or new_token(),
+            name=name,
+            source=source,
+            source_name=source_name,
+            ttl_ms=milliseconds(ttl),
+            labels=dict(labels or {}),
         )
         return present(self.service.create_sandbox(request).sandbox)
 
     def create_many(
-        self, names: Sequence[str], source: str, *, ttl: timedelta | None = None, token: str | None = None
+        self, names: Sequence[str], source: str, *, ttl: timedelta | None = None, labels: _Labels = None, token: str | None = None
     ) -> Sequence[messages.SandboxResult]:
         """Creates up to 1,000 sandboxes from one snapshot or sandbox, given by its ID or its name.
 
@@ -70,6 +85,7 @@ class Sandboxes:
             source=source_id,
             source_name="" if source == source_id else source,
             ttl_ms=milliseconds(ttl),
+            labels=dict(labels or {}),
         )
         return self.service.create_sandboxes(request).results
 
@@ -83,13 +99,19 @@ class Sandboxes:
         """Takes a name or an ID. Only its ID finds a sandbox that is in the trash."""
         return present(self.service.get_sandbox(messages.GetSandboxRequest(sandbox=sandbox)).sandbox)
 
-    def list(self, namespace: str, *, deleted: bool = False) -> Iterator[messages.Sandbox]:
-        """Lists a namespace's sandboxes, or with `deleted` those in its trash."""
-        for page in pages(
-            lambda token: self.service.list_sandboxes(
-                messages.ListSandboxesRequest(namespace=named(namespace), deleted=deleted, page_size=PAGE_SIZE, page_token=token)
-            )
-        ):
+    def list(
+        self, namespace: str, *, deleted: bool = False, labels: _Labels = None, parent: str | None = None
+    ) -> Iterator[messages.Sandbox]:
+        """Lists a namespace's sandboxes, or with `deleted` those in its trash.
+
+        It lists only those that have all the `labels`, and that are forks of `parent`, which is an ID or a name.
+        """
+        if parent == "":
+            raise ValueError("give a sandbox as the parent, or None for any")
+        request = messages.ListSandboxesRequest(
+            namespace=named(namespace), deleted=deleted, labels=dict(labels or {}), parent=self.source_id(parent or ""), page_size=PAGE_SIZE
+        )
+        for page in pages(lambda token: self.service.list_sandboxes(replace(request, page_token=token))):
             yield from page.sandboxes
 
     def log(self, sandbox: messages.Sandbox) -> Iterator[messages.Snapshot]:

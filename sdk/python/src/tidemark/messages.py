@@ -417,7 +417,7 @@ class CreateApiKeyResponse:
 @dataclass(frozen=True, kw_only=True)
 class CreateSandboxRequest:
     """Creates or forks a sandbox. A request with a new token succeeds too, if the sandbox
-    that has the name starts from the same layers and has no checkpoint yet. If the source is gone, that sandbox must have been made from it."""
+    that has the name starts from the same layers, has the same labels, and has no checkpoint yet. If the source is gone, that sandbox must have been made from it."""
     token: str = ""
     name: str = ""
     source: str = ""
@@ -427,6 +427,8 @@ class CreateSandboxRequest:
     source_name: str = ""
     """The name that the caller has resolved to `source`. A retry is then compared by it, and so outlasts a move of the name.
     If the name is gone, send it as `source` too."""
+    labels: dict[str, str] = field(default_factory=dict)
+    """These never change, and neither its forks nor its checkpoints inherit them. Names and values may have 512 bytes together."""
     caller: Caller | None = None
     """set by nodes"""
 
@@ -442,6 +444,7 @@ class CreateSandboxesRequest:
     """These are as in CreateSandboxRequest."""
     ttl_ms: int = 0
     source_name: str = ""
+    labels: dict[str, str] = field(default_factory=dict)
     caller: Caller | None = None
     """set by nodes"""
 
@@ -1272,6 +1275,11 @@ class ListSandboxesRequest:
     host: str = ""
     """Lists only those that this host has open, or had open when it was fenced and nobody has opened since. The latter have no `writer`.
     With no `namespace`, it covers all that the caller may read. It reads every sandbox, so go on even after an empty page."""
+    labels: dict[str, str] = field(default_factory=dict)
+    """With either of these, go on even after an empty page too.
+    only those that have all of these"""
+    parent: str = ""
+    """only the forks of the sandbox with this ID"""
     caller: Caller | None = None
     """set by nodes"""
 
@@ -1945,6 +1953,10 @@ class Sandbox:
     """if it is in the trash: when it was deleted"""
     undeletions: int = 0
     """how often it, or one of its checkpoints, has come back from the trash"""
+    labels: dict[str, str] = field(default_factory=dict)
+    """as it was created with"""
+    parent: str = ""
+    """the ID of the sandbox from which it was forked, which may be gone; empty if it was made from a snapshot"""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,75 @@
+package test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+)
+
+func TestSandboxesAreFoundByTheirLabelsAndTheirParent(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 2, time.Hour))
+	create := func(name, source string, labels map[string]string) (*api.Sandbox, error) {
+		return w.sdk.CreateSandbox(w.ctx, name, client.SandboxOptions{Source: source, Labels: labels})
+	}
+	find := func(q client.SandboxQuery) (names []string) {
+		q.Namespace = "rl"
+		for box, err := range w.sdk.FindSandboxes(w.ctx, q) {
+			w.check(err)
+			names = append(names, box.Name)
+		}
+		slices.Sort(names)
+		return names
+	}
+	disk := filepath.Join(w.TempDir(), "disk")
+	w.check(os.WriteFile(disk, []byte("hello"), 0o600))
+	root, err := create("rl/root", w.cli(0, "push", "disk="+disk), map[string]string{"search": "7"})
+	w.check(err)
+	w.expect(root.Parent == "", "a parent for a sandbox from a snapshot")
+
+	// These are more than a page, and their labels are as large as they may be.
+	labels := map[string]string{"search": "7", "pad": strings.Repeat("x", 502)}
+	var names []string
+	for i := range 1100 {
+		names = append(names, fmt.Sprintf("rl/fork-%04d", i))
+	}
+	for some := range slices.Chunk(names, api.MaxSandboxes) {
+		results, err := w.sdk.CreateSandboxes(w.ctx, some, client.SandboxOptions{Source: root.Id, Labels: labels})
+		w.check(err)
+		for _, result := range results {
+			w.check(result.Err())
+		}
+	}
+	w.cli(0, "sandbox", "fork", names[0], "rl/leaf", "--label", "search=8", "--label", "best=yes")
+
+	w.expect(slices.Equal(find(client.SandboxQuery{Parent: "rl/root"}), names), "other forks of the root")
+	w.expect(len(find(client.SandboxQuery{Labels: map[string]string{"search": "7"}})) == len(names)+1, "other sandboxes of the search")
+	w.expect(len(find(client.SandboxQuery{Labels: map[string]string{"search": "7", "best": "yes"}})) == 0, "a sandbox that has only some of the labels")
+	w.expect(w.jq(`map(.name) | join(" ")`, "sandbox", "list", "rl", "--label", "best=yes", "--parent", names[0]) == "rl/leaf", "another leaf")
+
+	_, err = create(names[0], root.Id, labels)
+	w.check(err)
+	_, err = create(names[0], root.Id, nil)
+	w.wantError(err, api.AlreadyExists)
+	_, err = create("rl/large", root.Id, map[string]string{"a": strings.Repeat("x", 512)})
+	w.wantError(err, api.InvalidArgument)
+
+	// Both outlast a checkpoint, the parent's deletion, the trash and a restart.
+	w.cli(0, "push", "--sandbox", names[1], "--sequence", "0", "notes="+disk)
+	w.cli(0, "sandbox", "delete", root.Id, "--now")
+	w.cli(0, "sandbox", "delete", names[1])
+	w.restart(w.cluster.Nodes()[0])
+	w.expect(slices.Equal(find(client.SandboxQuery{Parent: root.Id, Deleted: true}), names[1:2]), "other forks in the trash")
+	for box, err := range w.sdk.DeletedSandboxes(w.ctx, "rl") {
+		w.check(err)
+		w.expect(box.Sequence == 1 && maps.Equal(box.Labels, labels), "other labels")
+	}
+}
