@@ -82,3 +82,5 @@ Two designs would mend that. Neither has been modelled or built.
 R2 names a version for each PUT. The client now writes and deletes an object of its own, and asks for that version. It accepts the store only if the setting is not on, the deletion leaves no marker, and the version is gone.
 A 403 counts as versioning, because that is what Amazon answers a role that may not read versions. Overwriting the object was the first idea, but R2 allows a key one write a second, and it is deletion that matters.
 The probes of conditions wait out a 429 for the same reason.
+
+With versions in its replies, one write a second to a key and 100 ms for a request, the imitation passed `doctor`, and three nodes were founded on it in 30 s. Four sandboxes' checkpoints took 0.6 s at the median, and 2.2 s at worst.

@@ -126,7 +126,12 @@ as_scheduler() { on_node env TIDEMARK_CREDENTIAL= TIDEMARK_AUTHORITY=/run/enroll
 has_one_agent_but() { [ "$(agent_pod | wc -l)" = 1 ] && [ "$(agent_pod)" != "$1" ] && on_agent tidemark volume list; }
 rounds() { kubectl logs vm | wc -l; }
 has_read_since() { [ "$(rounds)" -gt $(($1 + 2)) ]; }
-want_vm_alive() { await "the mapped memory outlives $1" has_read_since "$(rounds)"; }
+
+want_vm_alive() {
+	await "the mapped memory outlives $1" has_read_since "$(rounds)"
+	say "its longest wait was $(kubectl logs vm | tail -n "+${counted:-1}" | sort -n | tail -n 1)"
+	counted=$(($(rounds) + 1))
+}
 
 open_sandbox() { on_agent tidemark volume open "$1" --grant "$(as_scheduler grant sign --host machine1 --sandbox "$sandbox" --namespace acme)" >/dev/null; }
 
@@ -188,11 +193,10 @@ check_running() {
 	on_agent sh -c 'for pid in $(pidof tidemark); do ! busybox grep -q -e --take-over /proc/$pid/cmdline || both="$both $pid"; done; kill -9 $both' || true
 	await "the agent's container has restarted" kubectl wait "$(agent_pod)" --for jsonpath='{.status.containerStatuses[0].restartCount}'=1 --timeout 10s
 	want_vm_alive "a kill of both of the agent's processes"
-	say "its longest wait was $(kubectl logs vm | sort -n | tail -n 1)"
 
 	kubectl delete pod vm >/dev/null
 	on_agent tidemark volume checkpoint vm --as-is >/dev/null
-	on_agent tidemark volume close vm
+	on_agent tidemark volume close vm >/dev/null
 	open_sandbox again
 	[ "$(on_agent cat /run/tidemark/volumes/again/note)" = unsaved ]
 	await "the sandbox has its write after a resume, and all is well" on_node tidemark status
