@@ -13,7 +13,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (w *world) awaitMissing(snapshot string) {
@@ -184,7 +183,6 @@ func TestSavesGoOnAfterAFalseReport(t *testing.T) {
 
 func TestAReportOfDamageOutlivesItsLeader(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "confirmed-on-a-suspect-layer")
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	parent := w.publish("", 1)
 	draft := w.add(parent.Head, randomLayers(1)...)
@@ -194,6 +192,6 @@ func TestAReportOfDamageOutlivesItsLeader(t *testing.T) {
 	node.Kill()
 	w.check(node.Start())
 	if child, err := draft.Publish(w.within(20*time.Second), "", nil); err == nil {
-		bug.Fatalf("%s is confirmed, and cannot be read", child.Id)
+		t.Fatalf("%s is confirmed, and cannot be read", child.Id)
 	}
 }

@@ -106,6 +106,12 @@ func (s *suspects) leave(l *suspect) {
 	s.queues[l.queue] = slices.DeleteFunc(s.queues[l.queue], func(other *suspect) bool { return other == l })
 }
 
+func (s *suspects) has(id ids.Layer) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byID[id] != nil
+}
+
 func (s *suspects) holdsUpSaves(id ids.Layer) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -119,13 +125,13 @@ func (s *suspects) holdsUpSaves(id ids.Layer) bool {
 	return l.failed || !l.heldSince.IsZero()
 }
 
-// beginTurn returns the suspect to read next, and the length of its queue. If that one has been judged, it drops it, and returns nil.
+// beginTurn returns the suspect to read next, and the length of its queue. If that one has been judged, it also drops it.
 // A suspect goes first if a save is waiting and the node has yet to begin reading it.
-func (s *suspects) beginTurn(q suspectQueue) (_ *suspect, waiting int) {
+func (s *suspects) beginTurn(q suspectQueue) (_ *suspect, wasDropped bool, waiting int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.queues[q]) == 0 {
-		return nil, 0
+		return nil, false, 0
 	}
 	urgent := slices.IndexFunc(s.queues[q], func(l *suspect) bool { return l.stage == reported && !l.heldSince.IsZero() })
 	l := s.queues[q][max(urgent, 0)]
@@ -134,11 +140,11 @@ func (s *suspects) beginTurn(q suspectQueue) (_ *suspect, waiting int) {
 		s.leave(l)
 		delete(s.byID, l.layer.ID)
 		s.any.Store(len(s.byID) > 0)
-		return nil, len(s.queues[q])
+		return l, true, len(s.queues[q])
 	case reported:
 		l.stage = beingRead
 	}
-	return l, len(s.queues[q])
+	return l, false, len(s.queues[q])
 }
 
 // endTurn notes what a suspect's reads have shown. It returns the length of the queue that the suspect was in.

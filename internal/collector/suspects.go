@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -21,6 +23,28 @@ func (s *Scrubber) Suspect(id ids.Layer) {
 	if layer, isWorthReading, _ := s.lookUpSuspect(id); isWorthReading {
 		s.suspects.add(layer)
 	}
+}
+
+// Report is Suspect for a reader who relies on the answer. It returns once a later leader would know of the report too.
+func (s *Scrubber) Report(ctx context.Context, id ids.Layer) error {
+	s.Suspect(id)
+	return s.storeListing(ctx, arbiter.Grant, id)
+}
+
+// storeListing makes a layer's row say whether it is on the list. It looks within the decision, so the last of several has the truth.
+func (s *Scrubber) storeListing(ctx context.Context, priority arbiter.Priority, id ids.Layer) error {
+	return s.Arbiter.Do(ctx, priority, func(tx *catalog.Tx) { recovery.SetReported(tx, id, s.suspects.has(id)) })
+}
+
+// LoadReports lists the layers that earlier leaders had yet to read. Call it before the shard serves.
+func (s *Scrubber) LoadReports() error {
+	view := s.Arbiter.Committed()
+	for _, id := range recovery.Reported(view.View, maxSuspects) {
+		layer, _ := view.Layer(id) // One that has gone is dropped at its first turn, with its row.
+		layer.ID = id
+		s.suspects.add(layer)
+	}
+	return view.Err()
 }
 
 // HasSuspects reports whether HoldsUpSaves can be true of any layer. It takes no lock.
@@ -47,12 +71,16 @@ func (s *Scrubber) readSilentSuspect(ctx context.Context) (time.Duration, error)
 }
 
 func (s *Scrubber) trySuspect(ctx context.Context, q suspectQueue, timeout time.Duration) (time.Duration, error) {
-	l, waiting := s.suspects.beginTurn(q)
-	if waiting == 0 {
-		return task.Idle(ctx, idleInterval), nil
+	l, wasDropped, waiting := s.suspects.beginTurn(q)
+	var notStored error // If a row stays, the next leader reads its layer once more.
+	if wasDropped {
+		notStored = s.storeListing(ctx, arbiter.Background, l.layer.ID)
 	}
-	if l == nil {
-		return pauseAmong(waiting), nil
+	if waiting == 0 {
+		return task.Idle(ctx, idleInterval), notStored
+	}
+	if wasDropped {
+		return pauseAmong(waiting), notStored
 	}
 	p := &l.probe
 	_, isWorthReading, err := s.lookUpSuspect(p.layer.ID)

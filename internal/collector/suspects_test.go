@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestASuspectIsJudgedOnlyByTheNodesOwnReads(t *testing.T) {
@@ -29,7 +30,10 @@ func TestASuspectIsJudgedOnlyByTheNodesOwnReads(t *testing.T) {
 		}}
 		s := &Scrubber{Collector: c, Reader: c.Store}
 		for _, reported := range []ids.Layer{layer, {}, layer} {
-			s.Suspect(reported)
+			must(t, s.Report(t.Context(), reported))
+		}
+		if stored := recovery.Reported(c.Arbiter.Committed().View, 9); !slices.Equal(stored, []ids.Layer{layer}) {
+			t.Errorf("the stored reports are %v", stored)
 		}
 		for range 4 * denialsForLoss {
 			_, err := s.readSuspect(t.Context())
@@ -39,7 +43,7 @@ func TestASuspectIsJudgedOnlyByTheNodesOwnReads(t *testing.T) {
 		if damaged != (denials == denialsForLoss) || reads != min(denials+1, denialsForLoss) {
 			t.Errorf("with %d denials, the layer was read %d times, and is damaged: %v", denials, reads, damaged)
 		}
-		if s.HasSuspects() {
+		if s.HasSuspects() || len(recovery.Reported(c.Arbiter.Committed().View, 9)) > 0 {
 			t.Errorf("with %d denials, the layer is still suspected", denials)
 		}
 	}
@@ -145,6 +149,27 @@ func TestAReadingThatBeganBeforeAReportDoesNotAnswerIt(t *testing.T) {
 			if !s.HoldsUpSaves(id) && !recovery.Damaged(s.Arbiter.Committed().View, id) {
 				t.Fatal("saves go on, on a damaged layer that a reader has reported")
 			}
+		}
+	})
+}
+
+func TestATrueReportHoldsUpSavesJustAfterAFalseOne(t *testing.T) {
+	bug := knownbug.Open(t, "confirmed-on-a-suspect-layer")
+	synctest.Test(t, func(t *testing.T) {
+		var list suspects
+		layer := schema.Layer{ID: ids.Layer{Serial: 1}}
+		list.add(layer)
+		if !list.holdsUpSaves(layer.ID) {
+			t.Fatal("the first report holds up no save")
+		}
+		l, _, _ := list.beginTurn(answering)
+		time.Sleep(time.Second)
+		l.intact = true
+		list.endTurn(l, true)
+
+		list.add(layer)
+		if !list.holdsUpSaves(layer.ID) {
+			bug.Errorf("a save can be confirmed before the node has read the layer again")
 		}
 	})
 }

@@ -122,6 +122,9 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		if err := local.Start(ctx, n.config.Shards); err != nil {
 			return err
 		}
+		if err := local.Scrubber.LoadReports(); err != nil {
+			return err
+		}
 		log.Info("arbitrating")
 		if id == 0 {
 			n.watchHosts(ctx, group, local)

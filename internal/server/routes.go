@@ -340,7 +340,9 @@ func (l *Local) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapsh
 // GetLayer also has a layer read back if the caller suspects it.
 func (l *Local) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
 	if id, err := ids.ParseLayer(req.Layer); err == nil && req.Suspect {
-		l.Scrubber.Suspect(id)
+		if err := l.Scrubber.Report(ctx, id); err != nil {
+			return nil, err
+		}
 		if err := l.AllClears.Outlast(ctx); err != nil { // From the answer on, saves on other shards must wait too.
 			return nil, err
 		}

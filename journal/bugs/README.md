@@ -35,7 +35,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | During an upgrade, `namespace delete` deleted checkpoints apart from their sandbox, whose undeletion then left them behind. | Fixed | `TestACheckpointStaysWithItsDeletedSandboxUnlessItWasUndeletedSince` in `internal/tenancy/removal` | None. | [Journal](../../journal/bugs/a-namespaces-deletion-took-checkpoints-from-their-sandbox.md) |
 | Lost data | A late try of a fence or release that had got `holder_alive` ended the holds of a host that was briefly cut off. | Fixed | `TestLateTriesOfARefusedFenceDoNotFenceAHostThatIsCutOff` in `internal/hosts` | After a refusal, a true fence waits 20 s from its first try. | [Journal](../../journal/bugs/a-refused-fence-took-effect-later.md) |
 | Lost data | A late try of a refused fence takes effect after a change of leader, or beside another that comes 20 s apart. | Fixed | `TestARefusedFenceStaysRefusedAfterAFailover` in `internal/hosts` | After a refusal, a fence needs a token. | [Journal](../../journal/bugs/a-refused-fence-took-effect-later.md) |
-| Lost data | A report of damage holds up no save after a change of leader, while its shard is silent, or just after a false report of that layer. | Open | `TestAReportOfDamageOutlivesItsLeader` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
+| Lost data | A report of damage holds up no save after a change of leader, while its shard is silent, or just after a false report of that layer. | Fixed in part | `TestAReportOfDamageOutlivesItsLeader` in `test`; for what is left, `TestATrueReportHoldsUpSavesJustAfterAFalseOne` in `internal/collector` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | A snapshot was confirmed on a damaged layer in the seconds after a reader had reported it. | Fixed | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` and `TestASaveOnAnotherShardWaitsForTheVerdictOnAReport` in `test`; `TestAHangingSuspectHoldsUpOnlyItsOwnSaves` in `internal/collector` | Saves on a reported layer wait until a node has read it whole. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Slight | While a role's keys are not replaced, new URLs last for minutes, and `status` is well. | Open | `TestKeysThatAreReplacedLateAreReported` in `internal/store/s3` |  | [Journal](../../journal/bugs/keys-that-are-replaced-late.md) |
 | Slight | A checkpoint that was once named, and was just undeleted, outlives its sandbox's purge by up to an hour. | Fixed | `TestAnEarlierUndeletionSparesNoCheckpointOfAPurgedSandbox` in `internal/catalog/sandbox` | None. | [Journal](../../journal/bugs/an-undeleted-checkpoint-outlives-a-purge.md) |

@@ -53,3 +53,8 @@ Another tester (a model) found that `sandbox create` and `sandbox fork` did not 
 - While the layer's shard is silent, a publish on another shard asks the store for the ends of its objects, which misses a flipped bit.
 - During a layer's respite, a snapshot can be confirmed between a true report and the node's first failed read.
 - The list holds 1,024 layers, and drops further reports.
+
+## In 0.4
+
+A report now has a row until its layer has been read, and a new leader loads those before it serves. That ends the second of these cases. A report costs one more commit, which waits for no bucket, so a recovery from the bucket alone can still lose it.
+The other cases remain. The silent shard and the respite are choices between this loss and saves that one dead shard, or one false reporter, could stop.

@@ -7,7 +7,7 @@ type suspect struct {
 	// told says that a reader has been answered after reporting the damage.
 	told bool
 
-	// These are in the leader's memory.
+	// These are in the leader's memory. A layer that is listed has a row too.
 	listed, reportedAgain, inRespite bool
 	reading                          suspectReading
 	// finding is committed.
@@ -65,7 +65,11 @@ func suspectNext(s suspect, emit step[suspect]) {
 	take("commitFinding", s.reading == readsDamaged, true, func(n *suspect) { n.finding = true })
 	take("unlist", s.reading == readsDamaged && (s.finding || is("unlistsBeforeCommit")), true, unlist)
 	take("giveUp", s.listed && is("silenceClears"), false, unlist)
-	take("failOver", is("leaderChanges"), false, unlist)
+	take("failOver", true, false, func(n *suspect) {
+		unlist(n)
+		n.listed = s.listed && !is("leaderForgets")
+		n.question, n.afterReport, n.fears = notAsked, false, false
+	})
 
 	emit("publishHere", 0, false, s, violationIf(s.told && !s.holdsUpSaves() && !s.finding, confirmedOnDamage))
 	s.answer(emit)

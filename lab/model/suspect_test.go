@@ -13,9 +13,9 @@ func TestSuspects(t *testing.T) {
 		"unlistsBeforeCommit":   confirmedOnDamage,
 		"earlierReadingAnswers": confirmedOnDamage,
 		"silenceClears":         confirmedOnDamage,
-		// The product has these two gaps, and the README lists them.
-		"leaderChanges": confirmedOnDamage,
-		"respite":       confirmedOnDamage,
+		"leaderForgets":         confirmedOnDamage,
+		// The product has this gap, and the known issues list it.
+		"respite": confirmedOnDamage,
 	} {
 		variant = changed
 		got := explore(suspect{}, suspectNext, suspectClean)

@@ -57,9 +57,10 @@ const (
 	TableBarred = '+' // holder, and the serial of a hold or the token of a link, that must not be restored
 	TableVoid   = '*' // another shard, the serial after one of its gaps → that gap's first
 
-	TableMissing     = 'M' // shard and serial of a layer, or of a link's parent → Finding
-	TableUnaccounted = 'U' // serial of an object → Finding
-	TableForeignLoss = 'Q' // shard and serial of a layer that its own shard has reported as missing
+	TableMissing     = 'M'  // shard and serial of a layer, or of a link's parent → Finding
+	TableUnaccounted = 'U'  // serial of an object → Finding
+	TableReported    = '\\' // serial of a layer that a reader has reported as damaged, and that the node has yet to read
+	TableForeignLoss = 'Q'  // shard and serial of a layer that its own shard has reported as missing
 
 	TableFenced   = 'f' // holder
 	TableDraining = 'g' // fenced holder that may still have holds here
