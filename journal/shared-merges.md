@@ -25,7 +25,7 @@ Otherwise it merges its own layers, as before, and now leaves the inherited ones
 - A copy is built on the nearest earlier one, so the next generation adds one small layer. The first is divided at depth 32, so that cousins share the lower part.
 - A sandbox's writer starts the copy when it is opened. A checkpoint waits up to a second if at most 8 MiB are lacking, and otherwise goes without.
   From depth 48 a volume that leaves waits for it, since a sandbox that moves at each step would get no other.
-- A copy outlasts its last user by 20 s. After that, only the snapshots that lie on it keep it.
+- A copy outlasts its last user by 20 s. After that, only the snapshots that lie on it keep it. The host remembers its ID and key, and pins it again for a later visit.
 
 ## The results
 
@@ -52,9 +52,9 @@ The lone line got worse, and misses the aim of 2. The upper part of a divided co
 - **A merge that only starts after a checkpoint is never used** by forks that save once. Each generation lacks the last one's layer. Hence the brief wait.
 - **A checkpoint may not take the place of a shared copy's last layer.** That rule assumed that all other layers were the base's own, so the checkpoint would have read nearly the whole chain again.
 
-## What is left: other hosts, and later visits
+## What is left: other hosts
 
-Each host makes its own copy, and makes it again if no fork has wanted it for 20 s. So a search on H hosts still stores up to H copies.
+Each host makes its own copy, so a search on H hosts still stores up to H. A host makes it again after a restart of its agent. Where hosts need grants, it also does so for a later visit, unless one of its volumes lies on the copy then.
 
 The design is a row on the shard of the last common layer, from that layer and a namespace to the copy. The row is a hint, and no reference. The copy's key is derived from the original's, so that no key is stored,
 and only a reader of the original can make or open it. A pin of the copy cites a hold on the original. Nodes cannot [check a copy](bugs/a-false-copy-replaced-its-original.md), so the host that finds one reads all its blocks, and

@@ -20,6 +20,8 @@ const (
 	trunkDepth = 32
 	// linger is how long a Copy outlasts its last user. A search closes one generation before it opens the next.
 	linger = 20 * time.Second
+	// mostTraces bounds the copies that a Table remembers.
+	mostTraces = 8192
 )
 
 // errStopped is the outcome of a Copy that was asked for after the Table's tasks had ended.
@@ -29,6 +31,13 @@ var errStopped = errors.New("the agent is stopping")
 type Chain interface {
 	Retain()
 	Release()
+	Trace() Trace
+}
+
+// A Trace is what it takes to pin a chain again. After its release, a Copy lasts as long as the snapshots that lie on it.
+type Trace struct {
+	Head string
+	Key  []byte
 }
 
 // A Scope says who may share a Copy. Its layers count against a namespace's quota, and only a hold of that namespace reaches them.
@@ -42,6 +51,8 @@ type Request[C Chain] struct {
 	// Merge makes a chain with the files of Original's first layers, of which there are depth. If onto is
 	// set, that Copy is finished, and the new chain must be its chain and one more layer.
 	Merge func(ctx context.Context, depth int, onto *Copy[C]) (C, error)
+	// Recall holds a chain that an earlier Merge has made. After any error, it is merged again.
+	Recall func(context.Context, Trace) (C, error)
 }
 
 type key struct {
@@ -56,12 +67,13 @@ type Table[C Chain] struct {
 
 	mu      sync.Mutex
 	copies  map[key]*Copy[C]
+	traces  map[key]Trace            // of the copies that have been finished
 	leaving map[*time.Timer]*Copy[C] // each timer ends one use
 }
 
 // NewTable returns a Table whose merges end with ctx. It runs each with start, which may refuse.
 func NewTable[C Chain](ctx context.Context, start func(task func()) bool) *Table[C] {
-	return &Table[C]{ctx: ctx, start: start, copies: map[key]*Copy[C]{}, leaving: map[*time.Timer]*Copy[C]{}}
+	return &Table[C]{ctx: ctx, start: start, copies: map[key]*Copy[C]{}, traces: map[key]Trace{}, leaving: map[*time.Timer]*Copy[C]{}}
 }
 
 // A Copy stands for the first layers of a chain.
@@ -73,9 +85,9 @@ type Copy[C Chain] struct {
 
 	table  *Table[C]
 	key    key
-	onto   *Copy[C] // the one on which it lies, or nil
+	onto   *Copy[C] // the one on which it was merged, or nil
 	cancel context.CancelFunc
-	done   chan struct{} // closed once Chain and err are set
+	done   chan struct{} // closed once onto, Chain and err are set
 	err    error
 	users  int // guarded by the Table's lock
 }
@@ -88,24 +100,16 @@ func (t *Table[C]) Join(r Request[C]) *Copy[C] {
 }
 
 func (t *Table[C]) join(r Request[C], depth int) *Copy[C] {
-	nearest := t.nearest(r.Scope, r.Layers[:depth], func(*Copy[C]) bool { return true })
-	switch {
-	case nearest != nil:
-		nearest.users++
-	case depth > trunkDepth:
-		nearest = t.join(r, trunkDepth)
-	}
-	if nearest != nil && nearest.Covers == depth {
-		return nearest
+	k := key{r.Scope, r.Layers[depth-1].Id}
+	if c := t.copies[k]; c != nil {
+		c.users++
+		return c
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
-	c := &Copy[C]{
-		Covers: depth, table: t, key: key{r.Scope, r.Layers[depth-1].Id}, onto: nearest,
-		cancel: cancel, done: make(chan struct{}), users: 1,
-	}
+	c := &Copy[C]{Covers: depth, table: t, key: k, cancel: cancel, done: make(chan struct{}), users: 1}
 	r.Original.Retain()
-	if t.start(func() { c.make(ctx, r) }) {
-		t.copies[c.key] = c
+	if t.start(func() { c.run(ctx, r) }) {
+		t.copies[k] = c
 		return c
 	}
 	r.Original.Release()
@@ -114,47 +118,78 @@ func (t *Table[C]) join(r Request[C], depth int) *Copy[C] {
 	return c
 }
 
-// nearest returns the suitable Copy that covers the most of some layers, or nil.
-func (t *Table[C]) nearest(scope Scope, layers []*api.Layer, suits func(*Copy[C]) bool) *Copy[C] {
-	for depth := len(layers); depth > 0; depth-- {
-		if c := t.copies[key{scope, layers[depth-1].Id}]; c != nil && suits(c) {
-			return c
+// joinBelow returns the Copy on which to merge so many of a request's layers, or nil.
+func (t *Table[C]) joinBelow(r Request[C], depth int) *Copy[C] {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for below := depth - 1; below > 0; below-- {
+		k := key{r.Scope, r.Layers[below-1].Id}
+		if _, isFinished := t.traces[k]; isFinished || t.copies[k] != nil {
+			return t.join(r, below)
 		}
+	}
+	if depth > trunkDepth {
+		return t.join(r, trunkDepth)
 	}
 	return nil
 }
 
-// Covered returns how many of a chain's first layers a finished Copy stands for.
+// Covered returns how many of a chain's first layers a finished Copy stands for. That may have been deleted since.
 func (t *Table[C]) Covered(scope Scope, layers []*api.Layer) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if c := t.nearest(scope, layers, (*Copy[C]).isDone); c != nil {
-		return c.Covers
+	for depth := len(layers); depth > 0; depth-- {
+		if _, isFinished := t.traces[key{scope, layers[depth-1].Id}]; isFinished {
+			return depth
+		}
 	}
 	return 0
 }
 
-func (c *Copy[C]) make(ctx context.Context, r Request[C]) {
-	defer close(c.done)
-	defer r.Original.Release()
-	if c.onto != nil {
-		c.err = c.onto.Await(ctx)
-	}
-	if c.err == nil {
-		c.Chain, c.err = r.Merge(ctx, c.Covers, c.onto)
-	}
-	if c.err != nil {
-		c.Forget()
-	}
+func (t *Table[C]) traceOf(k key) (_ Trace, found bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	trace, found := t.traces[k]
+	return trace, found
 }
 
-func (c *Copy[C]) isDone() bool {
-	select {
-	case <-c.done:
-		return true
-	default:
-		return false
+// remember drops any other Trace if there are too many.
+func (t *Table[C]) remember(k key, trace Trace) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for other := range t.traces {
+		if len(t.traces) < mostTraces {
+			break
+		}
+		delete(t.traces, other)
 	}
+	t.traces[k] = trace
+}
+
+func (c *Copy[C]) run(ctx context.Context, r Request[C]) {
+	defer close(c.done)
+	defer r.Original.Release()
+	c.Chain, c.err = c.recallOrMerge(ctx, r)
+	if c.err != nil {
+		c.Forget()
+		return
+	}
+	c.table.remember(c.key, c.Chain.Trace())
+}
+
+func (c *Copy[C]) recallOrMerge(ctx context.Context, r Request[C]) (none C, _ error) {
+	if trace, found := c.table.traceOf(c.key); found {
+		if recalled, err := r.Recall(ctx, trace); err == nil {
+			return recalled, nil
+		}
+	}
+	c.onto = c.table.joinBelow(r, c.Covers)
+	if c.onto != nil {
+		if err := c.onto.Await(ctx); err != nil {
+			return none, err
+		}
+	}
+	return r.Merge(ctx, c.Covers, c.onto)
 }
 
 // Await returns once the Copy is finished, or with the reason why it is not.
@@ -174,6 +209,7 @@ func (c *Copy[C]) Forget() {
 	defer t.mu.Unlock()
 	if t.copies[c.key] == c {
 		delete(t.copies, c.key)
+		delete(t.traces, c.key)
 	}
 }
 

@@ -43,6 +43,12 @@ func WithMostWaiting(o Options, captures int) Options {
 	return o
 }
 
+// WithPatience makes checkpoints wait for a brief merge, however slow the machine is.
+func WithPatience(o Options) Options {
+	o.briefWait = time.Hour
+	return o
+}
+
 // AwaitMerge waits until no merge is running.
 func (v *Volume) AwaitMerge() {
 	if err := v.publishing.take(v.ctx); err != nil {

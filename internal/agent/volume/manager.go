@@ -100,6 +100,7 @@ type Options struct {
 	witnessBase string
 	indexBudget int64
 	mostWaiting int
+	briefWait   time.Duration
 }
 
 // A Manager has the volumes of one host. It is safe for concurrent use.

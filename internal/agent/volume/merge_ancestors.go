@@ -1,10 +1,13 @@
 package volume
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/ancestors"
 	"github.com/tidemark/tidemark/layer"
 )
@@ -55,7 +58,7 @@ func (v *Volume) awaitAncestors(ctx context.Context, urgency layer.Urgency) {
 	case urgency == layer.Leaving && v.base.depth() >= overdueDepth:
 		_ = v.awaitMerge(ctx, urgency)
 	case lacking <= briefMerge:
-		ctx, cancel := context.WithTimeout(ctx, briefWait)
+		ctx, cancel := context.WithTimeout(ctx, cmp.Or(v.m.options.briefWait, briefWait))
 		defer cancel()
 		_ = v.awaitMerge(ctx, layer.Leaving)
 	default:
@@ -66,11 +69,15 @@ func (v *Volume) awaitAncestors(ctx context.Context, urgency layer.Urgency) {
 // joinAncestors starts a merge whose result is the shared copy.
 func (v *Volume) joinAncestors(urgency layer.Urgency) {
 	job := mergeJob{placement: v.placement, extension: v.extension, base: v.base, urgency: urgency}
+	scope := v.mergeScope()
 	m := &merge{covers: v.inherited()}
 	m.shared = v.m.ancestors.Join(ancestors.Request[*chain]{
-		Scope: v.mergeScope(), Original: v.base, Layers: v.base.record.Layers[:m.covers],
+		Scope: scope, Original: v.base, Layers: v.base.record.Layers[:m.covers],
 		Merge: func(ctx context.Context, depth int, onto *ancestors.Copy[*chain]) (*chain, error) {
 			return v.m.copyAncestors(ctx, job, depth, onto)
+		},
+		Recall: func(ctx context.Context, trace ancestors.Trace) (*chain, error) {
+			return v.m.recallCopy(ctx, job, scope, trace)
 		},
 	})
 	v.runMerge(m, func(ctx context.Context) (*chain, error) {
@@ -98,6 +105,41 @@ func (m *Manager) copyAncestors(ctx context.Context, job mergeJob, depth int, on
 		onto.Forget()
 	}
 	return merged, err
+}
+
+// Trace implements ancestors.Chain.
+func (c *chain) Trace() ancestors.Trace { return ancestors.Trace{Head: c.head(), Key: c.record.Key} }
+
+// recallCopy is ancestors.Request.Recall. Where hosts need grants, it works only while one of the host's volumes lies on the copy.
+func (m *Manager) recallCopy(ctx context.Context, job mergeJob, scope ancestors.Scope, trace ancestors.Trace) (*chain, error) {
+	cited, err := holdsOf(ctx, job.extension, job.base, m.baseOn(trace.Head, scope.GrantedNamespace))
+	if err != nil {
+		return nil, err
+	}
+	recalled, err := m.holds.holdChain(ctx, (*chain).open, func(host *client.Host) (*client.Hold, error) {
+		return host.Citing(cited...).PinLayerWithKey(ctx, trace.Head, trace.Key)
+	})
+	if err == nil && recalled.atRisk() {
+		recalled.Release()
+		return nil, client.ErrMissing
+	}
+	return recalled, err
+}
+
+// baseOn returns the base of a volume that has a layer and a grant for a namespace, or nil. It is only for citing, and may be released at any time.
+func (m *Manager) baseOn(layer, namespace string) *chain {
+	for _, v := range m.Volumes() {
+		v.mu.Lock()
+		base, terms := v.base, v.record.Terms
+		v.mu.Unlock()
+		if base == nil || terms.GetNamespace() != namespace {
+			continue
+		}
+		if slices.ContainsFunc(base.record.Layers, func(l *api.Layer) bool { return l.Id == layer }) {
+			return base
+		}
+	}
+	return nil
 }
 
 // commonDepth returns how many first layers two chains have in common.

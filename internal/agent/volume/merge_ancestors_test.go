@@ -73,7 +73,7 @@ func TestForksShareTheMergeOfTheirAncestors(t *testing.T) {
 			uncles := forkAll(t, h, []node{trunk, trunk}, 39, leaving)
 			before := h.uploaded.Load()
 			children := forkAll(t, h, slices.Repeat(uncles, 4), 40, leaving)
-			children = forkAll(t, h, children, 41, leaving) // in case the machine was too busy for the first
+			children = forkAll(t, h, children, 41, leaving)
 			// Each uncle has a copy of its last eight layers, and each fork may have one of its parent's last.
 			if steps := (h.uploaded.Load() - before) / stepBytes; steps > 32+2*8+3*8+8 {
 				t.Errorf("16 forks have uploaded the bytes of %d steps", steps)
@@ -111,6 +111,26 @@ func TestForksShareTheMergeOfTheirAncestors(t *testing.T) {
 			}
 			expectSnapshot(t, r, snapshot, want)
 		},
+		"ALaterVisitFindsTheCopy": func(t *testing.T, h *host, trunk node) {
+			crowded := trunk.descend(t, h, 40)
+			first := crowded.forkUntilMerged(t, h, leaving)
+			h.awaitClean()
+			second := crowded.forkUntilMerged(t, h, leaving)
+			if a, b := first.layers[first.depth-2].ID, second.layers[second.depth-2].ID; a != b {
+				t.Errorf("the forks lie on the layers %s and %s", a, b)
+			}
+			expectSnapshot(t, r, second.snapshot, second.files)
+			h.awaitClean()
+		},
+		"ADeletedCopyIsMadeAgain": func(t *testing.T, h *host, trunk node) {
+			crowded := trunk.descend(t, h, 40)
+			first := crowded.forkUntilMerged(t, h, leaving)
+			must(t, r.sdk.DeleteSnapshot(t.Context(), first.snapshot.Id))
+			h.awaitClean()
+			awaitDeleted(t, h, first.layers[first.depth-3].ID)
+			second := crowded.forkUntilMerged(t, h, leaving)
+			expectSnapshot(t, r, second.snapshot, second.files)
+		},
 		"ACopyThatWasTakenAwayIsMadeAgain": func(t *testing.T, h *host, trunk node) {
 			crowded := trunk.descend(t, h, 40)
 			first := crowded.forkUntilMerged(t, h, leaving)
@@ -120,12 +140,7 @@ func TestForksShareTheMergeOfTheirAncestors(t *testing.T) {
 				_, err = r.sdk.Raw().Release(t.Context(), &api.ReleaseRequest{Hold: hold.Id})
 				must(t, err)
 			}
-			eventually(t, func() error {
-				if stateOf(t, h, first.layers[first.depth-3].ID) != api.LayerState_LAYER_STATE_DELETED {
-					return errors.New("the copy is still there")
-				}
-				return nil
-			})
+			awaitDeleted(t, h, first.layers[first.depth-3].ID)
 			second := crowded.forkUntilMerged(t, h, leaving)
 			expectSnapshot(t, r, second.snapshot, second.files)
 		},
@@ -133,14 +148,25 @@ func TestForksShareTheMergeOfTheirAncestors(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h := newHost(t, r)
+			h.options = volume.WithPatience(h.options)
+			h.restart()
 			test(t, h, searchRoot(t, h, 42).descend(t, h, 39))
 		})
 	}
 }
 
-// forkUntilMerged returns a fork of a crowded node that lies on the shared copy. A checkpoint does not wait long for that.
+func awaitDeleted(t *testing.T, h *host, layer string) {
+	eventually(t, func() error {
+		if stateOf(t, h, layer) != api.LayerState_LAYER_STATE_DELETED {
+			return errors.New("the copy is still there")
+		}
+		return nil
+	})
+}
+
+// forkUntilMerged returns a fork of a crowded node that lies on the shared copy. One that finds the copy gone does without.
 func (n node) forkUntilMerged(t *testing.T, h *host, o volume.PublishOptions) node {
-	for range 5 {
+	for range 3 {
 		if child := n.fork(t, h, "fork", 41, o); child.depth < n.depth {
 			return child
 		}
