@@ -23,6 +23,9 @@ A deletion under keep-last-N now takes one GET for each object of N checkpoints.
 A thousand forks took 200 checkpoints a second under keep-last-3, and one pass then made about 9,000 deletions. The store counted 13.7 requests for each before, and 1.35 after.
 That pass had nine deletions in each sandbox, so it flatters both. A lone deletion takes three GETs, or six if a checkpoint has two layers.
 
+`tidemark-lab bench life retention-throttled --steps 8` has 3,000 forks on a store with the limits of a new S3 bucket, where nothing was deleted before. In one run on a busy machine, two passes
+made about 16,500 deletions with 43,000 GETs, or 2.6 each. The p99 of pins stayed under 20 ms, and checkpoints were no slower during a pass.
+
 ## The bytes
 
 A fleet that makes three million snapshots a day, each of two layers of 20 MB, stores 120 TB a day, or 1.4 GB a second.
