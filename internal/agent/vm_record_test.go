@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -149,4 +150,47 @@ func TestAFirecrackerThatWasAttachedWithoutARecordIsAdopted(t *testing.T) {
 	if f.isRunning() {
 		t.Fatal("the VM runs on")
 	}
+}
+
+const pausingProgram = `
+import sys
+from tidemark import Agent, Qemu
+volume = Agent(sys.argv[1]).list_volumes()[0]
+volume.attach(Qemu(socket=sys.argv[2]))
+getattr(volume, sys.argv[3])()
+`
+
+func TestPythonAttachesAndPausesAVM(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	q := h.startQEMU("vm")
+	for _, step := range [][2]string{{"pause", "paused"}, {"unpause", "running"}} {
+		cmd := exec.CommandContext(w.ctx, needProgram(t, "python3"), "-B", "-c", pausingProgram, h.Socket(), q.events, step[0])
+		cmd.Env = []string{"PYTHONPATH=../../sdk/python/src"}
+		if output, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("Python got %v: %s", err, output)
+		}
+		q.wantStatus(step[1])
+	}
+}
+
+// The QEMU was prepared by the agent, but the test takes away all that says so.
+func TestAnAttachedQEMUWithNoDriveIsCapturedByDefault(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory})
+	cmd, dir := h.qemuCommand("vm")
+	*diskOption(cmd) = "id=disk,if=none,driver=null-co"
+	q := h.launchQEMU(cmd, dir)
+	q.awaitRunning()
+	w.check(os.RemoveAll(filepath.Join(h.State, "qemu")))
+	h.forgetRecords()
+
+	h.wantRefusal(1, "tidemark volume attach", "checkpoint", "vm", "--qmp", q.events)
+	h.volume("attach", "vm", "--qmp", q.events)
+	h.KillServer()
+	q.wantCheckpoint(h, "vm")
+	h.wantQEMURefused("vm", "QEMU is running")
+	h.volume("suspend", "vm")
 }

@@ -146,6 +146,8 @@ def override(method: str, box: Json, **fields: Any) -> Json:
     may_end(box, box["generation"])
     t0 = now()
     request = {"token": token(), "sandbox": box["id"], "expectedGeneration": box["generation"], "expectedSequence": sequence_of(box)}
+    if method == "DeleteSandbox" and "undeletions" in box:  # Nodes of 0.3 neither show it nor take it.
+        request["undeletions"] = box["undeletions"]
     changed: Json = user.call(method, {**request, **fields})["sandbox"]
     run.note("Overridden", t0, box=box["id"], generation=int(box["generation"]), sequence=sequence_of(box))
     return changed
@@ -159,7 +161,7 @@ def roll_back(box: Json) -> None:
 
 def delete(box: Json) -> None:
     run.note("MayBeDeleted", box=box["id"])
-    deleted = override("DeleteSandbox", box, undeletions=box.get("undeletions", 0), trashForMs=random.choice([0, 5000]))
+    deleted = override("DeleteSandbox", box, trashForMs=random.choice([0, 5000]))
     if "generation" in deleted:
         user.call("UndeleteSandbox", {"token": token(), "sandbox": box["id"], "expectedGeneration": deleted["generation"]})
 
@@ -182,7 +184,7 @@ def clear_up() -> None:
     for box in listed() + listed(deleted=True):
         run.note("MayBeDeleted", box=box["id"])
         with contextlib.suppress(Refused):  # it has just left the trash
-            override("DeleteSandbox", box, undeletions=box.get("undeletions", 0), trashMode="TRASH_MODE_PURGE")
+            override("DeleteSandbox", box, trashMode="TRASH_MODE_PURGE")
 
 
 def main() -> None:
