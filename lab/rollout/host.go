@@ -20,7 +20,7 @@ func runGuests(p *plan) error {
 	spawn := func(life string, child int, phase string) {
 		all.Go(func() {
 			sleepUntil(p.startOf(phase) - 3)
-			cmd := exec.Command(must(os.Executable()), "guest", life, fmt.Sprint(child), string(must(json.Marshal(p))))
+			cmd := exec.Command(must(os.Executable()), "guest", life, fmt.Sprint(child), phase, string(must(json.Marshal(p))))
 			cmd.Stdout, cmd.Stderr = out, os.Stderr
 			if err := cmd.Run(); err != nil {
 				failed.Store(true)
@@ -28,21 +28,7 @@ func runGuests(p *plan) error {
 			}
 		})
 	}
-	if p.Host == 0 {
-		spawn("parent", parent, "prepare")
-	}
-	for child := range p.Hosts * p.Children {
-		if p.firstHost(child) == p.Host {
-			spawn("first", child, "fanout")
-		}
-		if p.secondHost(child) == p.Host {
-			spawn("second", child, "move")
-		}
-	}
-	if p.Cold {
-		sleepUntil(p.startOf("move") - 2)
-		emptyCache(p.Dir + "/cache")
-	}
+	p.load().guests(p, spawn)
 	all.Wait()
 	if failed.Load() {
 		return fmt.Errorf("a guest failed; see %s", out.Name())

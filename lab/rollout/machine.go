@@ -63,7 +63,7 @@ func runMachine(args []string) {
 	m.Nodes, m.Stores = withPort(*nodes, nodePort), withPort(*stores, storePort)
 	m.Hosts, m.Host = strings.Count(*hosts, ",")+1, slices.Index(strings.Split(*hosts, ","), m.Machine)
 	must(0, m.check())
-	if now() > m.startOf("fanout") {
+	if now() > m.phases()[1].from {
 		log.Fatal("-start is too long ago")
 	}
 	m.Dir = must(filepath.Abs(m.Dir))

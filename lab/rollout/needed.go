@@ -5,9 +5,9 @@ import (
 	"strings"
 )
 
-// needed works out from the plan the stored bytes that each host must fetch and send in a phase, and the distinct ones
+// neededByForks works out from the plan the stored bytes that each host must fetch and send in a phase, and the distinct ones
 // among all that are fetched. A host needs a page only once, unless its cache is deleted. Host 0 has all of the parent.
-func (r *report) needed(name string) (down, up []float64, distinct float64) {
+func (r *report) neededByForks(name string) (down, up []float64, distinct float64) {
 	down, up = make([]float64, r.Hosts), make([]float64, r.Hosts)
 	size := pageSize * r.ratio
 	has := make([][]bool, r.Hosts) // of the parent's pages

@@ -10,21 +10,22 @@ import (
 
 // An op is a line of results.
 type op struct {
-	Run     int64     `json:"run"`
-	Phase   string    `json:"phase"`
-	Op      string    `json:"op"`
-	Host    int       `json:"host"`
-	Child   int       `json:"child"`
-	Start   float64   `json:"start"`
-	End     float64   `json:"end"`
-	Steps   []subStep `json:"steps,omitempty"`
-	Checked int64     `json:"checked,omitempty"` // bytes
-	Written int64     `json:"written,omitempty"`
-	Stored  int64     `json:"stored,omitempty"` // in the buckets, or in the chain that was opened
-	Cached  int64     `json:"cached,omitempty"` // of the memory file in the page cache, after the working set
-	Retries int       `json:"retries,omitempty"`
-	Error   string    `json:"error,omitempty"`
-	Plan    *plan     `json:"plan,omitempty"`
+	Run        int64     `json:"run"`
+	Phase      string    `json:"phase"`
+	Op         string    `json:"op"`
+	Host       int       `json:"host"`
+	Child      int       `json:"child"`
+	Generation int       `json:"generation,omitempty"` // of a search
+	Start      float64   `json:"start"`
+	End        float64   `json:"end"`
+	Steps      []subStep `json:"steps,omitempty"`
+	Checked    int64     `json:"checked,omitempty"` // bytes
+	Written    int64     `json:"written,omitempty"`
+	Stored     int64     `json:"stored,omitempty"` // in the buckets, or in the chain that was opened
+	Cached     int64     `json:"cached,omitempty"` // of the memory file in the page cache, after the working set
+	Retries    int       `json:"retries,omitempty"`
+	Error      string    `json:"error,omitempty"`
+	Plan       *plan     `json:"plan,omitempty"`
 }
 
 type subStep struct {

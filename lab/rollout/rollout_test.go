@@ -52,7 +52,7 @@ func TestEachHostGetsAsManyChildrenAsItGives(t *testing.T) {
 
 func TestNeededBytesCountACommonPageOnceForAHost(t *testing.T) {
 	r := &report{plan: smallPlan(), ratio: 1}
-	down, _, distinct := r.needed("fanout")
+	down, _, distinct := r.neededByForks("fanout")
 	common, own := 0.9*8*mib, 0.1*8*mib
 	if down[0] != 0 {
 		t.Errorf("the parent's host needs %.0f bytes", down[0])
@@ -62,5 +62,43 @@ func TestNeededBytesCountACommonPageOnceForAHost(t *testing.T) {
 	}
 	if distinct <= down[1] || distinct > total(down)-common+pageSize {
 		t.Errorf("%.0f of %.0f bytes are distinct", distinct, total(down))
+	}
+}
+
+func TestASearchKnowsEachPagesLastWriter(t *testing.T) {
+	p := smallPlan()
+	p.Load = "search"
+	const lane, depth = 5, 30
+	path := []int{lane}
+	for generation := depth; generation > 1; generation-- {
+		path = append(path, p.parentOf(path[len(path)-1], generation))
+	}
+	g := newGuest(p, "lane", lane)
+	g.memory = make([]byte, p.MemoryMiB*mib)
+	g.disk = must(os.Create(filepath.Join(t.TempDir(), "disk")))
+	defer g.disk.Close()
+	must(0, g.change(g.everything(), 0, false))
+	for generation := 1; generation <= depth; generation++ {
+		ancestor := path[depth-generation]
+		must(0, g.change(p.edits(ancestor, generation), version(ancestor, generation), true))
+	}
+	g.writers = newTree(p).writers(lane, depth)
+	if err := g.check(g.everything()); err != nil {
+		t.Fatal(err)
+	}
+	g.writers = newTree(p).writers(lane+1, depth)
+	if g.check(g.everything()) == nil {
+		t.Error("a sandbox passes for another of its generation")
+	}
+}
+
+func TestNoSandboxOfTheBriefIsUsedWhereItWasSaved(t *testing.T) {
+	p := smallPlan()
+	for lane := range p.lanes() {
+		for round := range 20 {
+			if host := p.userOf(lane, round); host == p.firstHost(lane) || host >= p.Hosts {
+				t.Fatalf("lane %d is used on host %d in round %d", lane, host, round)
+			}
+		}
 	}
 }
