@@ -99,7 +99,7 @@ func (h *held) ReleaseAfter(ctx context.Context, work error) error {
 }
 
 // Unhurried returns a context for a Release that nobody waits for. On a busy Client, that then shares the
-// packets of other calls, and takes up to 2 s longer. Closing hurry ends that delay; it may be nil.
+// packets and the commit of other calls, and takes up to 2 s longer. Closing hurry ends that delay; it may be nil.
 func Unhurried(ctx context.Context, hurry <-chan struct{}) context.Context {
 	return route.Unhurried(ctx, hurry)
 }

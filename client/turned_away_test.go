@@ -25,18 +25,20 @@ func (r request) turnAway() bool {
 
 func TestInAnOutageFewCallsAreRetriedAndAllGetThroughSoonAfterIt(t *testing.T) {
 	const pins, settlesIn, lasts = 200, 3 * time.Second, 13 * time.Second
+	triesEach := map[string]int32{"turned away": 2, "unavailable": 15} // An election may end the second sort at any moment.
 	for name, refuse := range map[string]fault{
 		"turned away": request.turnAway,
 		"unavailable": func(r request) bool { return r.refuse(api.Unavailable) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inVirtualTime(t, func(t *testing.T, f *fake, _ *client.Client, host *client.Host) {
-				var retries atomic.Int32
+				var tries, retries atomic.Int32
 				began := time.Now()
 				f.inject(func(r request) bool {
 					if r.name != "Pin" || time.Since(began) >= lasts {
 						return false
 					}
+					tries.Add(1)
 					if time.Since(began) > settlesIn {
 						retries.Add(1)
 						if r.r.Header.Get(api.RetryHeader) == "" {
@@ -55,6 +57,9 @@ func TestInAnOutageFewCallsAreRetriedAndAllGetThroughSoonAfterIt(t *testing.T) {
 				}
 				callers.Wait()
 				wantHolds(t, f, pins, pins)
+				if tries.Load() > triesEach[name]*pins {
+					t.Errorf("%d pins made %d tries in all", pins, tries.Load())
+				}
 				if late := time.Since(began) - lasts; retries.Load() > 40 || late > time.Second {
 					t.Errorf("%d pins made %d tries in ten seconds, and the last ended %v after the outage", pins, retries.Load(), late)
 				}

@@ -115,6 +115,8 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Many calls on one connection](trunk.md)
 - [A few connections for each host](connections.md)
 - [Probes and heartbeats](chatter.md)
+- [Relays, direct connections or cells](cells.md)
+- [Lending a hot snapshot](hot-snapshots.md)
 - [Moving a leader only when that pays](moving-leaders.md)
 - [Clients that have only the .proto](stock-clients.md)
 

@@ -20,7 +20,7 @@ relays the rest. So nothing is relayed in a cluster of up to ten nodes, and 20,0
 of sixty. That figure is arithmetic. With thirty nodes on one machine, 300 clients at 1,000 references a second had 3,073 connections, 82 to 119 on a node (039ccb0).
 With sixty nodes, five calls in six take a hop, and what that costs was not measured. The leader gains from it, since relayed calls arrive in batches.
 
-A host keeps its relay until a call through it takes over 30 ms, and then takes the next. So a slow machine costs each host about one slow call.
+A host keeps its relay until a call through it takes over 30 ms, and then takes the next. So a slow machine costs each host about one slow call. That limit [now follows the recent calls](cells.md#what-was-built).
 
 `GetTopology` and `GetName` moved onto the trunk, and plain connections close after 3 idle seconds. Otherwise each trunk had
 an idle twin. Timers now run only while calls wait, and probes get rarer as trouble goes on.

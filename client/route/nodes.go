@@ -28,10 +28,10 @@ const (
 	// node can serve only a few thousand hosts that are so busy, which bounds its connections.
 	busyCalls = 50
 	busyFor   = 10 * time.Second
-	// After a call that took longer than slowCall, another preferred node relays. The slow node is avoided for
+	// After a call that was slower than all recent ones, another preferred node relays. The slow node is avoided for
 	// avoidFactor times as long as the call took, so that slightly slow calls do not lead back to a very slow node.
-	slowCall, longestCounted = 30 * time.Millisecond, 500 * time.Millisecond
-	avoidFactor              = 200
+	longestCounted = 500 * time.Millisecond
+	avoidFactor    = 200
 	// In a cluster of more nodes than this, a relay takes each host's heartbeats to shard 0, together with other hosts'.
 	mostForDirectHeartbeats = 5
 	// The connection to a node that has had no call for idleAfter is closed, unless it is preferred.
@@ -179,7 +179,7 @@ func (r *Router) other(start int, avoid *node, now time.Time) *node {
 }
 
 // avoidRelay notes a slow call on n, and lets the preferred node relay whose turn comes first. The delay
-// may have been the leader's fault rather than n's, but switching costs nothing.
+// may have been the leader's fault rather than n's, but switching costs little.
 func (r *Router) avoidRelay(n *node, took time.Duration, now time.Time) {
 	n.avoidedUntil = now.Add(avoidFactor * min(took, longestCounted))
 	var best *node

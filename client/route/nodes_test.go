@@ -9,6 +9,8 @@ import (
 	"time"
 )
 
+const slowCall = 30 * time.Millisecond
+
 // routerOf returns a router that knows so many nodes, and calls none.
 func routerOf(nodes int) *Router {
 	r := &Router{http: http.DefaultClient, known: map[string]*node{}}

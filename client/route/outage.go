@@ -13,6 +13,8 @@ const (
 	// A lane is in an outage once all its tries have failed for outageAfter, with no pause of forgetFailuresAfter among them.
 	outageAfter         = time.Second
 	forgetFailuresAfter = 5 * time.Second
+	// That time is for an election, so it does not apply once this many have been turned away.
+	mostRefusals = 32
 	// One of its calls then retries in about each scoutEvery.
 	scoutEvery = 500 * time.Millisecond
 	// No call waits for that for much longer than this, since the others may be failing for reasons of their own.
@@ -27,6 +29,7 @@ type outage struct {
 
 	mu            sync.Mutex
 	began, failed time.Time     // of the first and the last failure since an answer
+	refusals      int           // how many have been turned away since then
 	over          chan struct{} // nil unless a call has failed since then
 }
 
@@ -40,25 +43,28 @@ func (o *outage) noteAnswer() {
 }
 
 // noteFailure returns a channel that the next answer closes, or nil if this is no outage yet.
-func (o *outage) noteFailure(now time.Time) (over <-chan struct{}) {
+func (o *outage) noteFailure(now time.Time, turnedAway bool) (over <-chan struct{}) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.over == nil || now.Sub(o.failed) > forgetFailuresAfter {
+		o.began, o.refusals = now, 0
+	}
 	if o.over == nil {
 		o.over = make(chan struct{})
-		o.began = now
-	} else if now.Sub(o.failed) > forgetFailuresAfter {
-		o.began = now
 	}
 	o.failed = now
-	if now.Sub(o.began) < outageAfter {
+	if turnedAway {
+		o.refusals++
+	}
+	if now.Sub(o.began) < outageAfter && o.refusals < mostRefusals {
 		return nil
 	}
 	return o.over
 }
 
 // awaitRetry notes that a try has failed, and returns when its call may retry. That is after a pause, and in an outage after its turn too.
-func (o *outage) awaitRetry(ctx, life context.Context, pause time.Duration) error {
-	over := o.noteFailure(time.Now())
+func (o *outage) awaitRetry(ctx, life context.Context, pause time.Duration, turnedAway bool) error {
+	over := o.noteFailure(time.Now(), turnedAway)
 	if over == nil {
 		clock.Sleep(ctx, pause)
 		return ctx.Err()

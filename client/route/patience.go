@@ -25,6 +25,9 @@ func firstPatience(l lane) patience {
 	return patience(leastPatience)
 }
 
+// slowestRecent is the time that the patience follows.
+func (p patience) slowestRecent() time.Duration { return time.Duration(p) / lateFactor }
+
 // learn takes the time of an answered call, which began under the patience given. That can at most double,
 // so the calls that have waited for one failover hardly delay the notice of the next.
 func (p *patience) learn(took time.Duration, given patience) {

@@ -280,7 +280,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 			continue // the new leader is known, so there is nothing to wait for
 		}
 		// A try that a node has kept waiting needs no pause. So a backlog waits there, and starts as soon as a core is free.
-		if err := lane.awaitRetry(ctx, r.life, pause.Next()-time.Since(a.started)); err != nil {
+		if err := lane.awaitRetry(ctx, r.life, pause.Next()-time.Since(a.started), a.turnedAway); err != nil {
 			return nil, unanswered(err, last)
 		}
 		// An abandoned call keeps its slot while it pauses, which paces the whole lane. Then it
@@ -364,7 +364,7 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 		}
 	}
 	// A long call that succeeds is no sign of a slow node, and its next page is cheapest on the same one.
-	isSlow := now.Sub(a.started) > slowCall && !(a.long && succeeded)
+	isSlow := now.Sub(a.started) > a.patience.slowestRecent() && !(a.long && succeeded)
 	if (a.lane == mostCalls || a.lane == beginnings) && isSlow {
 		r.avoidRelay(a.node, now.Sub(a.started), now)
 	}

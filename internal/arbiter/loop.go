@@ -69,6 +69,15 @@ func (l *Loop) Submit(b *batch.Batch, r Request) {
 	b.AtEnd(&l.grants)
 }
 
+// SubmitUnhurried is Submit for a grant that is not worth a commit of its own, since nobody waits for it.
+func (l *Loop) SubmitUnhurried(b *batch.Batch, r Request) {
+	if err := l.grants.add(r); err != nil {
+		r.Continue(b, err)
+		return
+	}
+	l.grants.flushLater()
+}
+
 // Do implements Arbiter. A grant is refused if the queue is full. A background decision waits for room.
 func (l *Loop) Do(ctx context.Context, priority Priority, decide func(*catalog.Tx)) error {
 	if batch.WouldWait(ctx) {

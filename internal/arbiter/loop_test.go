@@ -53,6 +53,30 @@ func ask(t *testing.T, loop *Loop, n int) chan error {
 	return answers
 }
 
+func TestAnUnhurriedGrantSharesTheNextCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, rows := startLoop(t)
+		for _, cause := range []func(){
+			func() { ask(t, loop, 1) },
+			func() { time.Sleep(longestRide) },
+			func() { time.Sleep(longestRide) },
+		} {
+			before := rows.commits.Load()
+			rider := &waiter{Context: t.Context(), decide: func(*catalog.Tx) {}, done: make(chan error, 1)}
+			loop.SubmitUnhurried(nil, rider)
+			synctest.Wait()
+			if rows.commits.Load() != before {
+				t.Fatal("it has started a commit at once")
+			}
+			cause()
+			rows.outcomes <- nil
+			if err, commits := <-rider.done, rows.commits.Load()-before; err != nil || commits != 1 {
+				t.Fatalf("after %d commits: %v", commits, err)
+			}
+		}
+	})
+}
+
 func TestNoAnswerLeavesBeforeItsGroupCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop, rows := startLoop(t)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -11,6 +13,9 @@ import (
 
 // maxQueued bounds the number of grants that wait for their turn, and so bounds their delay.
 const maxQueued = 4096
+
+// longestRide is how long an unhurried grant waits for another decision, whose commit it can share.
+const longestRide = 100 * time.Millisecond
 
 // A Request is a decision, and the step that follows its commit. That step gets what Do would return.
 type Request interface {
@@ -23,6 +28,7 @@ type Request interface {
 // A queue has the grants that wait for their turn. It is safe for concurrent use.
 type queue struct {
 	filled chan struct{} // wakes the loop
+	due    atomic.Bool   // flushLater has set a timer
 
 	mu     sync.Mutex
 	grants []Request
@@ -47,6 +53,16 @@ func (q *queue) Flush() {
 	select {
 	case q.filled <- struct{}{}:
 	default:
+	}
+}
+
+// flushLater wakes the loop within longestRide.
+func (q *queue) flushLater() {
+	if !q.due.Swap(true) {
+		time.AfterFunc(longestRide, func() {
+			q.due.Store(false)
+			q.Flush()
+		})
 	}
 }
 

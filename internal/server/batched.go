@@ -136,7 +136,11 @@ func (c *batched) submit(b *batch.Batch) {
 		return
 	}
 	c.await(forCommit)
-	c.local.Loop.Submit(b, c)
+	if c.Rides() {
+		c.local.Loop.SubmitUnhurried(b, c)
+	} else {
+		c.local.Loop.Submit(b, c)
+	}
 }
 
 // Decide implements arbiter.Request.

@@ -30,6 +30,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/tenancy/quota"
 	"github.com/tidemark/tidemark/internal/tenancy/retention"
+	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
 const (
@@ -252,7 +253,10 @@ func (m method[Req, Reply]) try(ctx context.Context, c calls, id ids.Shard, req 
 // relay forwards a call to a shard's leader. It gives up as soon as another node is said to lead,
 // because a frozen node neither answers nor closes its connection.
 func (m method[Req, Reply]) relay(ctx context.Context, c calls, id ids.Shard, leader string, req *Req) (*Reply, error) {
-	const lookAfter = 50 * time.Millisecond // most calls are over by then
+	lookAfter := 50 * time.Millisecond // most calls are over by then
+	if mux.Rides(ctx) {
+		lookAfter = time.Second
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	look := time.AfterFunc(lookAfter, func() {

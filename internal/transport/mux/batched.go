@@ -86,6 +86,9 @@ func (c *Call) Context() context.Context {
 		if c.isRetry {
 			c.ctx = door.Retrying(c.ctx)
 		}
+		if c.Rides() {
+			c.ctx = context.WithValue(c.ctx, ridesKey{}, true)
+		}
 	}
 	if c.Err() != nil {
 		c.cancel()

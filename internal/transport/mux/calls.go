@@ -28,6 +28,12 @@ func (c *Client) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse
 }
 
 func (c *Client) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	if Rides(ctx) {
+		reply, err := c.ride(ctx, req, nil, longestRelayedRide)
+		if err != errNoRide {
+			return reply, err
+		}
+	}
 	return call(ctx, c, release, req, c.RepositoryServiceClient.Release)
 }
 

@@ -2,6 +2,7 @@ package mux
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,9 +17,13 @@ import (
 const (
 	// LongestRide is how long a release waits for both of those frames. It is then sent again, as an ordinary call.
 	LongestRide = 2 * time.Second
+	// longestRelayedRide is the same for a node that relays such a release. It leaves the host time for its own ride.
+	longestRelayedRide = 400 * time.Millisecond
 	// maxRiders is how many bytes may wait on one connection.
 	maxRiders = 4 << 10
 )
+
+var errNoRide = errors.New("the release has found no other frame to ride with")
 
 // Traffic estimates the time between a connection's calls. Its zero value is that of an idle connection.
 type Traffic struct {
@@ -37,9 +42,19 @@ func (t *Traffic) Note(now time.Time) {
 }
 
 // CarriesRiders reports whether two more calls are likely within LongestRide.
-func (t *Traffic) CarriesRiders(now time.Time) bool {
-	return now.Sub(t.last) < LongestRide && t.gap < LongestRide/3
+func (t *Traffic) CarriesRiders(now time.Time) bool { return t.carriesWithin(LongestRide, now) }
+
+func (t *Traffic) carriesWithin(ride time.Duration, now time.Time) bool {
+	return now.Sub(t.last) < ride && t.gap < ride/3
 }
+
+// Rides reports whether the call is a release for which nobody waits.
+func (c *Call) Rides() bool { return c.kind == ridingRelease }
+
+type ridesKey struct{}
+
+// Rides reports whether a context is that of such a call. A Client lets it ride on to the shard's leader.
+func Rides(ctx context.Context) bool { return ctx.Value(ridesKey{}) != nil }
 
 // queueRider is queue for a frame that waits for another. It fails if too many wait.
 func (l *framedConn) queueRider(call uint32, kind byte, prefix []byte, m proto.Message) (queued bool) {
@@ -71,36 +86,33 @@ func (l *framedConn) withdrawRider(call uint32) (dropped bool) {
 // ReleaseRiding tries a release that has no packets of its own, until hurry is closed. Unless that
 // succeeds it returns nil, and the caller must use Release. The hold may have ended even so.
 func (c *Client) ReleaseRiding(ctx context.Context, req *api.ReleaseRequest, hurry <-chan struct{}) *api.ReleaseResponse {
-	t := c.current.Load()
-	if t == nil {
-		return nil
-	}
-	overdue := time.NewTimer(LongestRide)
-	defer overdue.Stop()
-	return t.ride(ctx, req, hurry, overdue.C)
+	reply, _ := c.ride(ctx, req, hurry, LongestRide)
+	return reply
 }
 
-func (t *mux) ride(ctx context.Context, req *api.ReleaseRequest, hurry <-chan struct{}, overdue <-chan time.Time) *api.ReleaseResponse {
-	if ridingRelease >= t.methods {
-		return nil
+// ride returns errNoRide unless the node has answered in time.
+func (c *Client) ride(ctx context.Context, req *api.ReleaseRequest, hurry <-chan struct{}, longest time.Duration) (*api.ReleaseResponse, error) {
+	t := c.current.Load()
+	if t == nil || ridingRelease >= t.methods {
+		return nil, errNoRide
 	}
-	number, answer := t.expectRider()
+	number, answer := t.expectRider(longest)
 	if answer == nil {
-		return nil
+		return nil, errNoRide
 	}
 	defer t.forget(number)
 	if queued := t.queueRider(number, ridingRelease, nil, req); !queued {
-		return nil
+		return nil, errNoRide
 	}
 	select {
 	case f := <-answer:
 		defer f.done()
 		reply := new(api.ReleaseResponse)
 		if err := decodeReply(ctx, f, reply); err != nil {
-			return nil
+			return nil, err
 		}
-		return reply
-	case <-overdue:
+		return reply, nil
+	case <-time.After(longest):
 	case <-hurry:
 	case <-ctx.Done():
 	case <-t.ended:
@@ -108,14 +120,14 @@ func (t *mux) ride(ctx context.Context, req *api.ReleaseRequest, hurry <-chan st
 	if dropped := t.withdrawRider(number); !dropped {
 		t.queueRider(number, abandon, nil, nil) // If there is no room, the call ends by its timeout.
 	}
-	return nil
+	return nil, errNoRide
 }
 
 // expectRider is expect for a call whose silence says nothing about the node. It returns no channel if the connection is too quiet.
-func (t *mux) expectRider() (uint32, chan frame) {
+func (t *mux) expectRider(longest time.Duration) (uint32, chan frame) {
 	t.calls.Lock()
 	defer t.calls.Unlock()
-	if !t.traffic.CarriesRiders(time.Now()) {
+	if !t.traffic.carriesWithin(longest, time.Now()) {
 		return 0, nil
 	}
 	answer := make(chan frame, 1)

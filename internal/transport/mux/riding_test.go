@@ -74,7 +74,10 @@ func newRide(t *testing.T, accept func(*framedConn)) *ride {
 
 // start returns once the release waits for another frame. It never gives up by itself.
 func (r *ride) start(hold string) {
-	go func() { r.reply <- r.trunk.ride(r.Context(), &api.ReleaseRequest{Hold: hold}, r.hurry, nil) }()
+	go func() {
+		reply, _ := r.client.ride(r.Context(), &api.ReleaseRequest{Hold: hold}, r.hurry, time.Hour)
+		r.reply <- reply
+	}()
 	eventually(r.T, "the release waits", func() bool {
 		r.trunk.mu.Lock()
 		defer r.trunk.mu.Unlock()
@@ -141,13 +144,25 @@ func TestAHurriedRiderIsNeverSent(t *testing.T) {
 	}
 }
 
+func TestARelayedRiderGoesAloneIfNothingTakesItAlong(t *testing.T) {
+	r := newRide(t, nil)
+	call := &Call{job: job{frame: frame{kind: ridingRelease}}, began: time.Now()}
+	call.session = NewHandler(r.client, nil).newSession(playback(nil), nil)
+	if _, err := r.client.Release(call.Context(), &api.ReleaseRequest{Hold: "h"}); err != nil {
+		t.Fatal(err)
+	}
+	if took, releases := time.Since(call.began), r.node.releases.Load(); took < longestRelayedRide || releases != 1 {
+		t.Errorf("the node has had %d releases after %v", releases, took)
+	}
+}
+
 func TestSomeReleasesCannotRide(t *testing.T) {
 	large := &api.ReleaseRequest{Hold: strings.Repeat("h", maxRiders)}
-	if reply := newRide(t, nil).trunk.ride(t.Context(), large, nil, nil); reply != nil {
-		t.Error("a large one has succeeded")
+	if _, err := newRide(t, nil).client.ride(t.Context(), large, nil, time.Hour); err != errNoRide {
+		t.Errorf("a large one: %v", err)
 	}
 	earlier := newRide(t, func(l *framedConn) { untilACall(l) })
-	if reply := earlier.trunk.ride(t.Context(), &api.ReleaseRequest{}, nil, nil); reply != nil {
-		t.Error("one has succeeded on a node that does not know the method")
+	if _, err := earlier.client.ride(t.Context(), &api.ReleaseRequest{}, nil, time.Hour); err != errNoRide {
+		t.Errorf("on a node that does not know the method: %v", err)
 	}
 }
