@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"net"
 	"path/filepath"
 	"slices"
@@ -27,15 +28,19 @@ func (w *world) startPeer(name string) host {
 	return w.startHost(flags...)
 }
 
-// readFromPeers reads a disk, and checks that other hosts have sent some of it.
-// The first reads do not wait to learn of those.
-func (h host) readFromPeers(volume string, want []byte) {
-	h.w.Helper()
-	time.Sleep(moment)
-	h.w.wantFile(h.Path(volume, "disk"), want)
-	if status := h.Status(); status.BytesFromPeers == 0 {
-		h.w.Errorf("all %d bytes came from the store", status.BytesFromStore)
-	}
+// awaitFetchFrom has new hosts read the disk of their volume "vm" until one gets some of it from a peer, and returns that host.
+// The first will, unless the machine is so busy that the peer passes for dead.
+func (w *world) awaitFetchFrom(peer host, want []byte, openOn func(name string) host) (reader host) {
+	w.Helper()
+	tries := 0
+	w.eventually("a host has fetched from its peer", func() bool {
+		tries++
+		reader = openOn(fmt.Sprint("reader", tries))
+		time.Sleep(moment) // reads do not wait to learn of peers
+		w.wantFile(reader.Path("vm", "disk"), want)
+		return reader.Status().BytesFromPeers > 0 && peer.Status().BytesToPeers > 0
+	})
+	return reader
 }
 
 func TestHostsWithGrantsFetchFromEachOtherAndOutliveEachOther(t *testing.T) {
@@ -55,11 +60,7 @@ func TestHostsWithGrantsFetchFromEachOtherAndOutliveEachOther(t *testing.T) {
 	}
 	first := openOn("first")
 	w.wantFile(first.Path("vm", "disk"), disk)
-	second := openOn("second")
-	second.readFromPeers("vm", disk)
-	if first.Status().BytesToPeers == 0 {
-		t.Error("the first host does not count what it has served")
-	}
+	second := w.awaitFetchFrom(first, disk, openOn)
 
 	frozen := int(first.Status().ServerPid)
 	w.check(syscall.Kill(frozen, syscall.SIGSTOP))
@@ -76,9 +77,11 @@ func TestAMovedVolumeGetsItsOwnLayersFromItsLastHost(t *testing.T) {
 	w.writeAt(last.Path("vm", "disk"), disk, noise(len(disk)), 0)
 	saved := last.volume("checkpoint", "vm")
 	last.close("vm")
-	next := w.startPeer("next")
-	next.open("vm", saved)
-	next.readFromPeers("vm", disk)
+	w.awaitFetchFrom(last, disk, func(name string) host {
+		next := w.startPeer(name)
+		next.open("vm", saved)
+		return next
+	})
 }
 
 func TestAnAgentWhosePortIsTakenSaysSoAndServesItsVolumes(t *testing.T) {

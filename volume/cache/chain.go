@@ -89,7 +89,7 @@ type Source struct {
 func (c *Cache) newSource(hold layer.Source) *Source {
 	s := &Source{cache: c, hold: hold}
 	for i, l := range hold.Chain() {
-		s.objects = append(s.objects, object{id: objectIDOf(l), layer: l.Id, size: l.Spec.Size, hold: hold, place: i})
+		s.objects = append(s.objects, object{id: objectIDOf(l), layer: l.Id, size: l.Spec.Size, hold: hold, source: s, place: i})
 	}
 	return s
 }

@@ -37,11 +37,12 @@ var errNoGuess = errors.New("the host is too strained to guess")
 
 // An object is a layer, and the hold through which it can be read.
 type object struct {
-	id    objectID
-	layer string // its ID in the catalog
-	size  int64
-	hold  layer.Source
-	place int // its position in the hold's chain
+	id     objectID
+	layer  string // its ID in the catalog
+	size   int64
+	hold   layer.Source
+	source *Source
+	place  int // its position in the hold's chain
 }
 
 // A want is a reader's request to the cache for some bytes.
@@ -182,7 +183,7 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 	if !slices.ContainsFunc(marks, isMissing) {
 		return nil, nil
 	}
-	readers := f.peers.Readers(ctx, w.object.layer, w.priority != needed)
+	readers := f.peers.Readers(ctx, w.object.source, w.object.place, w.priority != needed)
 	w.viaPeers = readers > 0 && !w.fresh
 	f.window.admit(ctx, w.priority)
 	// A slot is held only to start requests, and not to wait for those of others.

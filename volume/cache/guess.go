@@ -160,5 +160,5 @@ func (c *Chain) IsStrained() bool { return c.cache.fetcher.isStrained() }
 
 // HasCrowd reports whether several other hosts read one of the chain's layers.
 func (c *Chain) HasCrowd(ctx context.Context) bool {
-	return slices.ContainsFunc(c.objects, func(o object) bool { return c.cache.options.Peers.Readers(ctx, o.layer, false) >= crowd })
+	return slices.ContainsFunc(c.objects, func(o object) bool { return c.cache.options.Peers.Readers(ctx, c.Source, o.place, false) >= crowd })
 }

@@ -20,8 +20,8 @@ const MinShared = window
 type Peers interface {
 	// Join is told of each chain that is being opened. It must not wait.
 	Join(s *Source)
-	// Readers returns how many other hosts read a layer. If that is being asked and patient is set, it waits a little for the answer.
-	Readers(ctx context.Context, layer string, patient bool) int
+	// Readers returns how many other hosts read layer i of a chain. If that is being asked and patient is set, it waits a little for the answer.
+	Readers(ctx context.Context, s *Source, i int, patient bool) int
 	// Fetch fills p, which lies within one stripe, or reports that the caller should ask the store.
 	Fetch(ctx context.Context, layer string, p []byte, offset int64) (filled bool)
 	// Suspect says that some bytes of a layer, which peers may have given, were wrong.
@@ -106,6 +106,6 @@ func (f *fetcher) obtain(r *fetch, w want, p []byte, offset int64) error {
 type noPeers struct{}
 
 func (noPeers) Join(*Source)                                      {}
-func (noPeers) Readers(context.Context, string, bool) int         { return 0 }
+func (noPeers) Readers(context.Context, *Source, int, bool) int   { return 0 }
 func (noPeers) Fetch(context.Context, string, []byte, int64) bool { return false }
 func (noPeers) Suspect(string, int64, int64)                      {}

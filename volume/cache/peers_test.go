@@ -10,7 +10,7 @@ import (
 // stuckPeers say that they share every layer, and never send a byte.
 type stuckPeers struct{ noPeers }
 
-func (stuckPeers) Readers(context.Context, string, bool) int { return 1 }
+func (stuckPeers) Readers(context.Context, *Source, int, bool) int { return 1 }
 
 func (stuckPeers) Fetch(ctx context.Context, _ string, _ []byte, _ int64) bool {
 	<-ctx.Done()

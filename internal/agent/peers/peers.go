@@ -251,8 +251,16 @@ func (s *Swarm) refresh(g *group) {
 }
 
 // Readers implements cache.Peers.
-func (s *Swarm) Readers(ctx context.Context, layer string, patient bool) int {
-	g := s.groupOf(ctx, layer, patient)
+func (s *Swarm) Readers(ctx context.Context, source *cache.Source, i int, patient bool) int {
+	l := source.Chain()[i]
+	if s.o.Address == "" || l.Spec.Size <= cache.MinShared {
+		return 0
+	}
+	// A checkpoint's chain is not opened but extended. It may outlive the one that joined.
+	if !s.hasSource(l.Id) {
+		s.Join(source)
+	}
+	g := s.groupOf(ctx, l.Id, patient)
 	if g == nil {
 		return 0
 	}
@@ -263,6 +271,12 @@ func (s *Swarm) Readers(ctx context.Context, layer string, patient bool) int {
 		return 0
 	}
 	return len(g.members)
+}
+
+func (s *Swarm) hasSource(layer string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.groups[layer] != nil && s.groups[layer].source() != nil
 }
 
 // groupOf returns the group of a layer, or nil. If patient, it waits a little for the first answer about the layer.

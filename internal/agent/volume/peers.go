@@ -1,17 +1,22 @@
 package volume
 
 import (
+	"cmp"
 	"context"
-	"errors"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 )
 
-// FindPeers is as for a client.Hold. It takes no new hold, because nobody needs peers.
+// FindPeers is as for a client.Hold, whose proof serves for a while after its release too.
 func (c *chain) FindPeers(ctx context.Context, req *api.FindPeersRequest) (*api.FindPeersResponse, error) {
 	hold := c.hold.Load()
 	if hold == nil {
-		return nil, errors.New("the chain has no hold yet")
+		_, err := c.reader(ctx, nil) // a volume that is closed right after a checkpoint may still be connecting
+		hold = c.hold.Load()
+		if hold == nil {
+			return nil, cmp.Or(err, client.ErrReleased)
+		}
 	}
 	return hold.FindPeers(ctx, req)
 }
