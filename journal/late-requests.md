@@ -13,6 +13,7 @@ The request must carry the fact that tells the histories apart, and the guesses 
 |---|---|---|
 | The undeletion of a snapshot, a sandbox or a checkpoint | The count of undeletions, **from its user** | Ages, in the catalog, three SDKs and the command line; the clients' memories; the stop of a namespace's deletion |
 | The refusal of a fence, or of a release for another | A token, under which shard 0 records the outcome | The refusals in the leader's memory, and the second wait of 20 s |
+| The reuse of a volume's name | [The volume's ID](bugs/a-checkpoints-token-reaches-a-later-volume.md), if its token has saved an earlier one | Nothing |
 | The return of a name | `BeginChange`, for five minutes | The exception that let dates decide after an undeletion |
 
 The count must come from the user, since a command's first read can be late as well as its request. That costs `@1` on an argument, and only for what has been undeleted. A program that deleted something by mistake can no longer delete it again by the same mistake.
@@ -57,5 +58,7 @@ Adding tokens and revisions beside them would have made two mechanisms of each. 
 - A release with no token is accepted on shard 0 and leaves no record. If the host is heard again before the hold's shard commits it, a second try can be refused while the first takes effect. It needs a node that stalls between those steps.
 - The five minutes assume that no caller's clock is further ahead, as [all swaps without `BeginChange`](bugs/an-older-sdks-late-setting-undid-a-correction.md) do.
 - A sandbox's count begins at the upgrade.
+
+The models leave out the deletion of a sandbox that may omit its count. `TestADeletionNeedsTheCountWhereNothingElseShowsAnUndeletion` checks that rule.
 
 None of this adds a read or a write to a deletion. A fence adds its token's row to the commit that it had. A release for another holder now waits for a write to the bucket on shard 0.
