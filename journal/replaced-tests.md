@@ -524,3 +524,14 @@ A model that wrote none of [that change](late-requests.md) read its tests agains
 
 A fork's open now holds the link on its own shard. The tests in `expired_open_test.go`, and `TestARepeatedOpenThatIsRefusedItsBaseFreesNoPlaceInUse`, write the record that 0.3 left, and are otherwise unchanged.
 A model that wrote none of that found them as strict, which is **model-labelled**. The samples of format 12 have such a record from the real release.
+
+## A second reading of the tests of the door
+
+A model that wrote none of [that change](one-door.md) read its tests against those that went. Its verdicts are **model-labelled**.
+
+| Tests | Verdict |
+|---|---|
+| `door_test.go`, the shards' admission, and the flood of bare pins | Stricter. They bound each quiet call's wait, and two known bugs are plain failures. |
+| The governors' tests, and `TestEachCallerHasOneShareForAllItsCalls` | They went with their mechanism. A key's calls through the door have no rate any more, on purpose. Its denied calls still do, and that is asserted. |
+| `TestInAnOutageFewCallsAreRetriedAndAllGetThroughSoonAfterIt` | Stricter about the end of an outage. **It counts no tries in the first three seconds,** where the old test allowed two for each pin. |
+| `mux/backlog_test.go`, `TestCallsThatHangKeepNobodyOut` | **Two checks have no successor:** that the calls which wait on one connection are bounded, and that calls which hang keep nobody out. |
