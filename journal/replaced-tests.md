@@ -535,3 +535,13 @@ A model that wrote none of [that change](one-door.md) read its tests against tho
 | The governors' tests, and `TestEachCallerHasOneShareForAllItsCalls` | They went with their mechanism. A key's calls through the door have no rate any more, on purpose. Its denied calls still do, and that is asserted. |
 | `TestInAnOutageFewCallsAreRetriedAndAllGetThroughSoonAfterIt` | Stricter about the end of an outage. **It counts no tries in the first three seconds,** where the old test allowed two for each pin. |
 | `mux/backlog_test.go`, `TestCallsThatHangKeepNobodyOut` | **Two checks have no successor:** that the calls which wait on one connection are bounded, and that calls which hang keep nobody out. |
+
+## A second reading of the tests of the VM's record
+
+A model that wrote none of [that change](the-vms-record.md) read its tests against their originals. Its verdicts are **model-labelled**.
+
+| Tests | Verdict |
+|---|---|
+| Those whose stand-in is now attached | As strict. The wrong socket of an unattached VM is now a plain failure. |
+| `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` | Stricter. It names the refusal, also on the bare API. |
+| `TestTheOwnersPauseDuringACaptureIsKept` | **It is another test.** The owner now pauses through the agent. A pause at the VMM just before the agent's is still undone, and has gone from the open bugs to the assumptions. |
