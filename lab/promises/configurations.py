@@ -69,6 +69,7 @@ CONFIGURATIONS: list[Configuration] = [
     Check("captures", "--secure --loads captures,forks"),
     Check("capturedisasters", "--tickets --extension rough --loads recovery,captures"),
     Check("nine", "--secure --nodes 9 --shards 6 --grow --replace-after 10 --loads api,agent,forks", cores=3),
+    Check("peers", "--secure --extension peers --loads agent,captures"),
     Torture("torture-1", ""),
     Torture("torture-2", "--spares 2 --system-clock"),
     Torture("torture-3", "--nodes 5 --replicas 5"),

@@ -9,6 +9,7 @@ import shutil
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from boxes import Json, delete, expect
@@ -42,7 +43,9 @@ class Generation(Sandbox):
         calls.note("ForkedAndOpened")
         self.files = {name: bytearray(data) for name, data in files.items()}
         self.memory = files["memory"]
+        run.rest(random.choice([0, 0.3]))  # The host may learn of other readers meanwhile.
         self.compare()
+        self.agent.call("GetAgentStatus", {})  # It says how much has come from them.
 
     def step(self) -> tuple[Json, Files]:
         """Returns the request of a capture, and the files that it must have."""
@@ -98,23 +101,39 @@ def new_template() -> tuple[str, Files]:
     return pushed, files
 
 
+@contextlib.contextmanager
+def generation() -> Iterator[Generation]:
+    """Only the loss of its host excuses a refusal."""
+    box = Generation()
+    try:
+        yield box
+    except Refused as refusal:
+        if not (isinstance(refusal, Lost) or box.lost()):
+            expect(user, "a refusal of a rollout's own request", str(refusal), None, refusal.reason)
+        raise
+    finally:
+        box.close()
+
+
+def sibling(source: str, files: Files) -> None:
+    with generation() as box:
+        box.fork(source, files)
+        delete(user, box.volume["sandbox"]["id"])
+        box.compare()
+
+
 def rollout() -> None:
     source, files = new_template()
-    for _ in range(30):
+    for _ in range(random.choice([1, 2, 30])):
         if not run.going():
             break
-        box = Generation()
-        try:
+        with generation() as box:
             box.fork(source, files)
+            for thread in [run.spawn(sibling, source, files) for _ in range(random.choice([0, 2]))]:
+                thread.join()
             delete(user, source)
             source = box.volume["sandbox"]["id"]
             files = box.work()
-        except Refused as refusal:
-            if not (isinstance(refusal, Lost) or box.lost()):
-                expect(user, "a refusal of a rollout's own request", str(refusal), None, refusal.reason)
-            return
-        finally:
-            box.close()
 
 
 def clear_up() -> None:

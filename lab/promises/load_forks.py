@@ -6,6 +6,7 @@ import contextlib
 import os
 import random
 import sys
+import time
 from dataclasses import dataclass
 from typing import Any
 
@@ -67,10 +68,18 @@ class Fork:
             run.note("ForkedAndOpened")
         else:
             self.request = {**request, "sandbox": user.call("CreateSandbox", {"token": token(), **creation})["sandbox"]["id"]}
+        previewing = run.spawn(self.preview) if run.upgraded() and random.random() < 0.3 else None
         self.pinned = user.call("Pin", self.request)
+        if previewing:
+            previewing.join()
         self.id, self.generation = self.pinned["opened"]["id"], self.pinned["opened"]["generation"]
         self.sequence = 0
         expect(user, "the chain of a fork", self.name, source.chain, chain_of(self.pinned["chain"]))
+
+    def preview(self) -> None:
+        """It promises nothing, but may not show other layers."""
+        if shown := user.once("Pin", {**self.request, "preview": True}).get("chain"):
+            expect(user, "the preview of an open", self.name, self.chain, chain_of(shown))
 
     def read(self) -> None:
         """Reads through new URLs, which the hold's shard gives only while it has the hold."""
@@ -108,9 +117,35 @@ class Fork:
         expect(user, "an undeleted sandbox after a late deletion", self.name, self.id, found and found["sandbox"]["id"])
 
 
+def for_many(method: str, request: Json) -> list[Json]:
+    """Repeats a call until it has decided each of its sandboxes."""
+    while True:
+        results: list[Json] = user.call(method, request)["results"]
+        if not any(result.get("reason") in ("unavailable", "overloaded") for result in results):
+            return results
+        time.sleep(0.1)
+
+
+def litter(source: Source) -> None:
+    """Makes and deletes many forks with one call each. The repeat of the first then brings none back."""
+    names = [f"{NAMESPACE}/{token()}" for _ in range(random.choice([1, 8]))]
+    creation = {"token": token(), "names": names, "source": source.id}
+    boxes = [result.get("sandbox", result) for result in for_many("CreateSandboxes", creation)]
+    wanted = [[name, source.chain[-1][0]] for name in names]
+    expect(user, "the forks of one call", source.id, wanted, [[box.get("name", box), box.get("baseLayer")] for box in boxes])
+    requests = [{k: v for k, v in deletion(box).items() if k != "token"} for box in boxes if "id" in box]
+    deleted = for_many("DeleteSandboxes", {"token": token(), "requests": requests})
+    expect(user, "the refusals of a deletion of many", source.id, [], [result for result in deleted if "reason" in result])
+    again = [result.get("sandbox", result).get("id") for result in for_many("CreateSandboxes", creation)]
+    expect(user, "the repeat of a call for many", source.id, [box.get("id") for box in boxes], again)
+    expect(user, "a fork that was deleted with many", names[0], None, user.attempt("GetSandbox", {"sandbox": names[0]}))
+
+
 def generation(source: Source) -> Source:
     """Forks a source some times, and deletes it. All forks but one are deleted too, while their holds stay. Returns that one."""
     forks = [Fork(source) for _ in range(random.randint(1, 3))]
+    if run.upgraded() and random.random() < 0.3:
+        litter(source)
     delete(user, source.id)
     heir = forks[0]
     for fork in forks:
