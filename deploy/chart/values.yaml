@@ -47,6 +47,8 @@ agents:
   runDirectory: /run/tidemark
   # This has the socket, the cache and the unsaved writes. Use a local disk.
   stateDirectory: /var/lib/tidemark-agent
+  # Hosts fetch from each other on this port of their own addresses, with mutual TLS. With 0, each fetches only from the store.
+  peerPort: 7410
   # Further flags of `tidemark agent`.
   flags: []
   # Set no limit on memory, since the VMs' shared pages count against the agent.

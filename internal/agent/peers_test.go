@@ -89,7 +89,7 @@ func TestAnAgentWhosePortIsTakenSaysSoAndServesItsVolumes(t *testing.T) {
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
 	w.check(err)
 	defer taken.Close()
-	h := w.startHost("--peer-address", taken.Addr().String())
+	h := w.startHost("--peer-address", fmt.Sprint("[127.0.0.1]:", taken.Addr().(*net.TCPAddr).Port)) // as the chart writes it
 	complains := func() bool {
 		return slices.ContainsFunc(h.Status().Problems, func(p *api.Problem) bool { return p.Kind == "agent_cannot_serve_peers" })
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -138,6 +139,10 @@ func (f *agentFlags) complete() error {
 func (f *agentFlags) resolvePeers() (err error) {
 	if f.Peers.Address == "" {
 		return nil
+	}
+	// A template may put brackets around any address, since it cannot know whether that is IPv6.
+	if host, port, err := net.SplitHostPort(f.Peers.Address); err == nil {
+		f.Peers.Address = net.JoinHostPort(host, port)
 	}
 	if err := api.CheckPeer(f.Peers.Address, f.Peers.Zone); err != nil {
 		return fmt.Errorf("--peer-address: %w", err)

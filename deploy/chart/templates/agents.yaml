@@ -62,10 +62,14 @@ spec:
             - --take-over
             - --mount={{ $run }}/volumes
             - --state={{ $state }}
+            {{- if .Values.agents.peerPort }}
+            - --peer-address=[$(HOST_IP)]:{{ int .Values.agents.peerPort }}
+            {{- end }}
             {{- range .Values.agents.flags }}
             - {{ quote . }}
             {{- end }}
           env:
+            - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
             - {name: TIDEMARK_NODE, value: {{ include "tidemark.founders" . | quote }}}
             - {name: TIDEMARK_CREDENTIAL, value: /run/enrolled/credential.pem}
             - {name: TIDEMARK_AGENT, value: "{{ $state }}/agent.sock"}
