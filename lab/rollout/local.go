@@ -49,7 +49,9 @@ func runLocal(args []string) {
 		"hosts":  plugIn(hostsSubnet, p.Hosts, p.LinkMiB),
 	}
 	p.Start = int64(now()) + *startup
-	go cutLinks(p)
+	if p.Cut > 0 {
+		go cutLinks(p)
+	}
 	common := []string{"-key", key, "-out", out, "-start", fmt.Sprint(p.Start)}
 	for name, addresses := range lists {
 		common = append(common, "-"+name, strings.Join(addresses, ","))
