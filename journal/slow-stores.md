@@ -29,6 +29,15 @@ A cut leaves 0.6 of what was accepted. The rate then grows by e^(t/T)³, which s
 
 In the package's simulated store, which takes 3,500 keys a second beside 500 saves, those three versions deleted 2,660, 2,448 and 2,234 keys a second, and had 43, 12 and 2 refused.
 
+Three real nodes then purged 32,000 layers from a gateway that took 800 writes a second, beside six sandboxes' checkpoints. Each row is one run of 40 s.
+
+| | Keys deleted a second | Keys refused a second | Uploads refused | A checkpoint's p99 |
+|---|--:|--:|--:|--:|
+| 0.3 | 801 | 1,860 | 312 of 707 | 471 ms |
+| With the budget | 632 | 92 | 64 of 440 | 300 ms |
+
+So the purge is a fifth slower. Uploads are still refused before the first cut and at each return to the limit. A node does not see the refusals that hosts get, so it learns only from its own.
+
 Two things do not count as throttling. One is a stray refusal, since every store has some. The other is the same object refused again, since a store may answer 503 for one that it has lost, and the scrub must be able to blame it.
 The scrub blames no layer while the budget delays it or the store throttles.
 
@@ -59,7 +68,7 @@ Six sandboxes took checkpoints of 16 KiB for 30 s, on three nodes. Each cell is 
 | 2 s | 27.1 | 12.0 | 8.0 | 10 |
 | 3 s | None ended in 45 s | 27.8, and 5 of 9 did not end | **29.6,** and 1 of 9 did not end | 15 |
 
-The last column but one also has the router's change, by which a slow call is no longer restarted. The three changes were not measured apart.
+The last column but one also has the router's change, by which a slow call is no longer restarted. The three changes were not measured apart. On nine nodes, the medians were 4.2 and 8.2 s, and the slowest at 2 s took 11.4 s.
 
 - **Hedgers follow the bucket's latency.** Each had learnt it from its own repeats, so a seal sent nine HEADs from each node, and a head was written three times.
 - **Witnesses and comparisons get twice the latency for each request.** At 1.5 s and more, a peer had lost its vote while it was still looking, which also weakened I15.
@@ -69,7 +78,8 @@ The last column but one also has the router's change, by which a slow call is no
 
 The lease lasts 2.5 s from when a head was prepared. Up to that latency, a leader has its lease for a moment after each write, and the agent's two reads after a publish are answered at once.
 Beyond it, the lease has always ended before the write returns, and every call waits for the write that is under way and then for its own. A trace shows 1.5 requests for the add, 1 for the upload, 1 for the seal, 2 for the publish, and 2 for each read.
-The agent allows those reads 5 s, so it then leaves them to the next checkpoint, which first repeats the publish.
+The agent allowed those reads 5 s, and then left them to the next checkpoint, which first repeated the publish. They now get as long as the publish took, up to 10 s.
+In two runs after that, all twelve checkpoints ended, with medians of 32.4 and 28.8 s. That is ten requests, and twice the aim.
 
 Two designs would mend that. Neither has been modelled or built.
 

@@ -200,10 +200,13 @@ func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions, isAwa
 		timeout = checkTimeout // The caller can have its snapshot without the proof, but no later checkpoint can begin.
 	}
 	var doubted *api.Snapshot
-	for {
+	for began := time.Now(); ; {
 		snapshot, err = next.draft.PublishWith(ctx, o)
 		if isAwaited && errors.Is(err, api.TokenExpired) { // The draft takes a new token only if the old one has made nothing.
 			snapshot, err = next.draft.PublishWith(ctx, o)
+		}
+		if doubted == nil { // On a slow store a read takes nearly as long as a publish, and giving up would only cause another publish.
+			timeout = max(timeout, min(time.Since(began), 2*checkTimeout))
 		}
 		if err == nil || errors.Is(err, client.ErrDeleted) {
 			v.noteSequence(next.draft)
