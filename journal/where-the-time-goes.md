@@ -8,3 +8,81 @@ and loopback hides what relays and sixty peers cost in packets.
 
 The smallest cluster is that of [the earlier run](run-at-scale.md): sixty nodes, since a disk holds 100 million layers; thirty stores for the bases; and forty load machines,
 since twenty were saturated at 60,000 references a second. Loading takes most of the time, so the same cluster is then upgraded in place, and measured again.
+
+## The method
+
+Sixty 8-core nodes had 60 shards, 2 billion layers, 20,000 hosts with their own certificates, 400,000 lasting holds and 20,000 sandboxes. Thirty 4-core stores delayed each request by 20 ms, and forty 4-core machines made the load.
+The programs were those of e669cc45, with only the benchmark added. Each rate was measured once, for 25 s. The whole took 394 core-hours, of which 190 went on starting and loading.
+
+```sh
+tidemark-lab bench lay-out --production --dir c --shards 60 --node-at a:7401,… --store-at s:7400,…
+tidemark-lab bench load --production --cluster cluster.json --authority-dir certs --layers 2000000000 --part 1/40
+tidemark-lab bench sample --device DEVICE --pid PID --node https://a:7401 --echo-on :7399 --echo-to b:7399,… > a.samples
+tidemark-lab bench --production --cluster cluster.json --authority-dir certs --holders 20000 --holds 400000 --keep-holders \
+    --rate 8000 --then 20000,40000,80000 --warmup 30s --duration 25s --part 1/40 --start-at TIME --out 1.json
+tidemark-lab bench merge --where --store-delay 20ms --samples '*.samples' *.json
+```
+
+**The machines were very noisy.** The median node lost 1.2 of its 8 cores to its host, and the worst 5.3. A UDP echo's p99 was 120 ms at the lowest rate, so no design could have kept a p99 of 50 ms here. Trust the counts more than the times.
+
+## Release 0.3 at full size
+
+It held no rate. No answer was wrong in 7.6 million measured requests. [All that the harness printed](runs/results/sixty-production-0.3.md) has the rest.
+
+| Offered, a second | 8,000 | 20,000 | 40,000 | 80,000 |
+|---|--:|--:|--:|--:|
+| Served | All | 99% | 96% | **55%** |
+| An echo, p50 and p99, ms | 5, 120 | 9, 196 | 16, 253 | 49, 729 |
+| A hold, p50 and p99, ms | 29, 2,949 | 50, over 5,000 | 94, over 5,000 | 1,483, 7,373 |
+| Its limit | 12 | 18 | 33 | 98 |
+| A checkpoint, p50 and p99, ms | **1,352,** over 5,000 | 1,557, over 5,000 | 2,089, over 5,000 | Over 5,000 |
+| Its add, upload and last call, p50 | 49, 29, **1,180** | 69, 32, 1,376 | 119, 34, 1,737 | Over 5,000; 119, 2,769 |
+| Its limit | 74 | 93 | 139 | 334 |
+| A fork and its open, p50, ms | 971 | 2,007 | 1,950 | Over 5,000 |
+| Its limit | 37 | 47 | 70 | 167 |
+| Reclamation's p99, s | 120 | 90 | 69 | 67 |
+| A node's cores that compute: half of the nodes, 90%, the last | 2.6, 3.0, 3.4 | 3.1, 3.7, 4.1 | 3.7, 4.2, 4.5 | 5.0, 5.4, 5.8 |
+| Of the median node's, in Tidemark | 1.5 | 1.8 | 2.3 | 3.5 |
+| Stolen: half, 90%, the last | 1.2, 3.8, 5.3 | 1.7, 3.7, 5.0 | 1.4, 3.5, 4.9 | 0.8, 2.6, 4.9 |
+| Idle, on the median node | 3.6 | 3.2 | 2.8 | 1.9 |
+| Its disk is busy for | 30% | 25% | 18% | 6% |
+| It sends, MB a second | 4.7 | 8.2 | 13 | 24 |
+| The nodes' µs in Tidemark for a reference | 10,892 | 5,539 | 3,580 | 4,644 |
+| Packets that they send for one | 81 | 46 | 32 | 47 |
+| `GetTopology` calls for one | 6.2 | 5.2 | 4.0 | 1.5 |
+| HEADs of beacons for one | **16.2** | 6.5 | 3.0 | 1.8 |
+| A load machine's idle cores, of 4 | 2.1 | 1.6 | 1.1 | **0.2** |
+
+**The limits** count the round trips that no design can avoid, at the median echo of that step. A commit is two echoes and a sync of 1 ms. A hold is one commit. A checkpoint is two, its upload and one more trip to the store.
+A fork and its open are one commit and one trip. By CPU, the roofline of 70 µs for a reference would serve 80,000 a second on six of the 480 cores.
+
+**The nodes mostly waited, and for each other.** Most of a node's time that does not compute in Tidemark goes to the network's tunnel, so the rest of "computing" is in effect sending.
+
+1. **A checkpoint waits for its beacon.** At 8,000 a second the last call was 87% of a checkpoint. The stores got 130,000 HEADs of beacons a second, for 1,900 checkpoints: each beacon is written to 30 buckets, and looked for there by 30 nodes.
+2. **Late calls make more calls.** Hosts sent four `GetTopology` for each pin. Every pin was answered twice, since almost all went through a relay. At 80,000 a publish was tried over twenty times.
+3. **A fork waits for other shards' writes,** in `LookUpSource` (890 ms on average) and `PlaceSandbox`.
+4. **Failures feed the load.** The benchmark replaces a sandbox after any miss, so forks were 517 a second where 220 are planned.
+
+**Why the last were last.** The twenty nodes that lost most to their hosts (3.4 cores) took 106 ms for an add, and the twenty that lost least (0.3) took 45. Their publishes took the same, 1.44 and 1.42 s: a seal waits for half of all nodes, so the slow machines slow every one.
+No node had much more work than the others. At 80,000 the load machines were full too, and 8 s late, so that column is partly their doing.
+
+## The upgrade at full size
+
+All nodes were told to stop at once, and had ended after 2 to 6 s. The first was ready 36 s after that order, half after 53 s, and 58 of 60 after 101 s. The last two, which had lost 4 to 5 cores to their hosts, were not ready after 120 s, and were by the next run.
+When each shard first answered was not recorded. **So at this size the stop is not shown to last under a minute.** The time goes on loading 100 million rows into each node's memory.
+
+## The first changes at full size: a collapse
+
+Commit 2af474a3 had named shards, the one-call fork, the chair for beacons, fewer probes and the one door. On three nodes each had gained. On the same sixty, [it served less than 0.3](runs/results/sixty-production-2af474a3.md).
+The cluster also carried what the first run had left: 400,000 more holds, and 20,000 silent holders.
+
+| Offered, a second | 8,000 | 20,000 | 40,000 | 80,000 |
+|---|--:|--:|--:|--:|
+| Served | **68%** | 63% | 57% | 27% |
+| A checkpoint's p50, ms | Over 5,000 | Over 5,000 | Over 5,000 | Over 5,000 |
+| An echo, p50 and p99, ms | 8, 317 | 19, 485 | 54, 1,212 | 66, 1,483 |
+
+In its first five seconds the stores got 294,000 HEADs and 11,500 PUTs of beacons a second, twice as many as under 0.3. The node that should have been the chair had no more `Witness` calls than any other.
+On these machines a chair is often later than its patience. Each node then wrote beacons of its own, now several at a time and hedged, and that load made every later chair late. It starved the witnesses of the shards' records too.
+
+The guess that had been wrong: a fallback that is as dear as the old design is no worse than the old design. It was dearer, since the old one was at least one at a time. No run on one machine had thirty buckets or a long tail.
