@@ -34,6 +34,18 @@ The host asks any node, and keeps the list for 250 ms. It [seldom asks](chatter.
 
 The empty layer that only keeps a grant's terms has the scheduler's token, which names no shard. It now stays on its holder's shard.
 
+## What it gave
+
+On a quiet machine, with seven nodes on twelve cores, the p99 of adds went from **52 ms (49 to 54) to 9.0 (8.8 to 9.9)**. Those are three alternating runs each of 0.3 and of bc9d7bb8, which has other changes too.
+The nodes' CPU for a reference did not change beyond the noise: 1,469 to 1,793 µs before, and 1,590 to 1,726 after.
+
+```sh
+tidemark-lab bench --fleet --store-delay 20ms --nodes 7 --shards 8 --node-cores 0-11 --holders 600 --holds 6000 \
+  --layers 30000 --working-set 10000 --rate 4000 --duration 12s --warmup 5s --workers 6 --large-bucket=false
+```
+
+Sandboxes gain less, because a checkpoint's add stays on its sandbox's shard: from 16 ms to 7 with `--production`.
+
 ## Why forwarding stays
 
 The aim was to delete its records, and the exchange of loads. Both remain, for callers that name no shard: curl, the Python and TypeScript SDKs, and older agents.

@@ -86,3 +86,19 @@ These are single runs on four cores of a busy machine, with three nodes, TLS, gr
 Lives are short there, so links often die and are made again, which is the tail. The rest is the one write, which waits for the write before it.
 
 The preview took a cold `volume open` of a small sandbox from 58 and 59 ms to 40 and 43. Those are medians of 21 opens in two alternating runs, with three idle nodes.
+
+## On a quiet machine
+
+These are the medians of three alternating runs each, with three nodes on twelve cores. The second row has other changes too. The load is not the one above, and its links last longer.
+
+| Median and p99, ms | Fork and open | Any open | Nodes' CPU for a reference |
+|---|--:|--:|--:|
+| 0.3 | 170, 245 | 44, 111 | 1,803 µs |
+| bc9d7bb8 | **44, 95** | 41, 90 | 1,352 µs |
+
+A fork and its open took 165 to 171 ms before, and 43 to 44 after. Opens count as pins, whose p99 was 52 ms, so **this load still misses the 50 ms of a rate that is held.**
+
+```sh
+tidemark-lab bench --production --node-cores 0-11 --holders 600 --holds 6000 --layers 30000 --working-set 10000 \
+  --rate 3000 --duration 12s --warmup 5s --workers 6 --large-bucket=false
+```
