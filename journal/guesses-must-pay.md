@@ -34,6 +34,9 @@ What is left is mostly the grain of the format. The stand-in's runs are not alig
 
 I also tried widening a guess to whole units of 2 MiB only where memory points into a disk image, which was that rule's reason. A lone guest's new command then fetched 75 MiB in place of 90, and took 3.2 s in place of 2.8 (medians of five). So an idle host still widens all.
 
+**A load that this does not help.** In `rollout -load brief`, a guest touches a tenth of its pages, one by one and at random, so it needs four chunks in five. 0.3 fetched 10.0 times the need in 327 requests, and took 5.5 s.
+Now it is 9.6 times in 1,303 requests, and 6.7 s (one run each). The guesses were right there, but credit came back only when their chunks were read. Only smaller chunks would save those bytes.
+
 ## Decoding later
 
 Four unrelated QEMU guests were resumed on one core, which is the crowd of sixteen on four. Local files take about 0.45 s. Each row has the range of four runs, which alternated.
@@ -65,3 +68,4 @@ The owner is the layer and not the snapshot, because forty forks with heads of t
 ## Deep chains
 
 An open asked for the hidden files of all 60 layers, and now asks for those of the top eight. Describing the chain searched every layer's extents for every hole. With a cursor for each layer, `BenchmarkOpeningADeepChain` takes 14 ms in place of 23.
+A cold open of 60 layers now makes 70 requests in place of 122. Through a slow proxy, it took 155 to 224 ms in place of 277 to 348 (five runs each, in turn).
