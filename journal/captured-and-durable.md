@@ -25,3 +25,11 @@ and went on at once found the next step in all ten checkpoints. While the bucket
 - **A file from another boot counts for nothing.** What a reboot leaves of a disk may be from after the capture.
 
 `TestCapturesEqualByteArraysThroughEverything` kills the process at any step, and fills its disk. `TestRandomWorkWithCaptures` kills real agents and nodes. Both compare each capture's snapshot with the bytes of its moment.
+
+## Through an outage
+
+Four sandboxes with no VMs each took 256 captures of 64 KiB, four a second, while the bucket refused every request. The agent's server was killed halfway. A capture took 3 ms at first, and 6 ms at the end, at the median.
+Once the bucket was back, all 1,024 were durable after 20 s, in order, and the sixteen that were restored had their own bytes. That is one run, on four cores of a busy machine.
+
+At a step each second, the bound of 256 lasts four minutes. An hour needs older captures packed into local layers, since each generation keeps its files open, and a read may pass through them all.
+[A real guest's times](durable-sooner.md#a-turn-of-a-real-guest) are with the checkpoint's.
