@@ -16,7 +16,12 @@ import (
 )
 
 // A guest whose read has failed writes the same bytes again, in their old place and in a new one.
-func TestACheckpointStoresAgainWhatItsHostHasFoundDamaged(t *testing.T) {
+func TestACheckpointStoresAgainWhatItsHostHasFoundDamaged(t *testing.T) { writeOverDamage(t, true) }
+
+// The checkpoint learns of the damage only while it uploads a layer that rests on it.
+func TestACheckpointStoresAgainWhatNobodyHasFoundDamaged(t *testing.T) { writeOverDamage(t, false) }
+
+func writeOverDamage(t *testing.T, readsFirst bool) {
 	t.Parallel()
 	var damaged atomic.Value // the path of an object whose first byte is wrong
 	tap := &storetap.Tap{Download: func(w http.ResponseWriter, r *http.Request, store http.Handler) {
@@ -42,9 +47,11 @@ func TestACheckpointStoresAgainWhatItsHostHasFoundDamaged(t *testing.T) {
 	h := maker.another(publish(t, maker, template))
 	v := h.Volume("sandbox")
 
-	_, err := v.File("disk").ReadAt(cache.GivingUpOnWrongBytes(h.ctx(), 0), make([]byte, block), 0)
-	if !errors.Is(err, layer.ErrCorrupt) {
-		t.Fatalf("the read of a damaged chunk said: %v", err)
+	if readsFirst {
+		_, err := v.File("disk").ReadAt(cache.GivingUpOnWrongBytes(h.ctx(), 0), make([]byte, block), 0)
+		if !errors.Is(err, layer.ErrCorrupt) {
+			t.Fatalf("the read of a damaged chunk said: %v", err)
+		}
 	}
 	lost := want["disk"][:layer.ChunkSize]
 	for _, offset := range []int{0, 1 << 19} {
