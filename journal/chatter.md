@@ -21,6 +21,10 @@ A host that calls four times a second seldom has another sign that its node is a
 With those times, 1.1% of each host's first 200 calls are late (`TestFewCallsAreLateThoughTheirTimesVaryWidely`). A node that has served another call meanwhile is not probed at all.
 The price is that a frozen node is noticed later in a slow cluster: after twice the slowest call, and after 2.5 s at most. One call can only double that wait, so one failover hardly delays the next.
 
+**That was not enough.** On sixty machines whose checkpoints all took seconds, hosts still sent 3 to 8 probes for each pin. Probes got rarer only with the age of one try, and each retry began anew.
+So a host now has credit for 24 answered probes, which covers a failover, and earns one in 5 s and one for 16 successes. A pin that fails slowly for two minutes causes 64 probes, where it caused 1,081 (`TestAHostSeldomProbesAClusterThatStaysSlow`).
+A host without credit notices a frozen node by its connection's pings, after 3 s.
+
 The SDK also restarted every call after 4 s, which a slow store could not satisfy. It now does so only if the call may be lost, which is when it goes by plain HTTP or through a relay.
 
 ## Heartbeats and roll calls

@@ -50,12 +50,13 @@ type Router struct {
 	groups  map[uint32]uint64 // the latest of each shard
 	waiting list.List         // the attempts in progress (*attempt), oldest first
 
-	patience   [lanes]patience
-	watchTimer *time.Timer
-	watching   bool      // the timer is set for the attempts, and not only for the next refresh
-	refreshed  time.Time // when a node was last asked who leads
-	heard      time.Time // when any node last answered
-	resumed    time.Time // when the first answer came after all nodes had been silent
+	patience    [lanes]patience
+	probeCredit probeCredit
+	watchTimer  *time.Timer
+	watching    bool      // the timer is set for the attempts, and not only for the next refresh
+	refreshed   time.Time // when a node was last asked who leads
+	heard       time.Time // when any node last answered
+	resumed     time.Time // when the first answer came after all nodes had been silent
 
 	reconnected time.Time
 	listed      time.Time                // when the whole topology last came, or was found unchanged
@@ -359,6 +360,7 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	}
 	if succeeded && a.shard >= 0 { // Even a node that is cut off answers some of the other calls.
 		a.node.served = now
+		r.probeCredit.noteSuccess()
 		if a.lane == storeCalls {
 			r.spreader.noteSaved(a.shard, now)
 		}

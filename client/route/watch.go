@@ -54,7 +54,7 @@ func (r *Router) watch() {
 	now := time.Now()
 	stalled, waited := r.inspect(now)
 	// A node that answers its probes says itself who leads, so for a while no other need be asked.
-	inDoubt := stalled != nil && (stalled.silent(now) || waited > frozenAfter)
+	inDoubt := stalled != nil && (stalled.silent(now) || waited > frozenAfter && r.probeCredit.isLeft(now))
 	if inDoubt && now.Sub(r.refreshed) >= probeGap(waited) || now.Sub(r.refreshed) >= refreshEvery {
 		r.refreshed = now
 		r.probe(r.other(rand.N(len(r.preferred())), stalled, now), now)
@@ -84,7 +84,7 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 				stalled = n
 				waited = age
 			}
-			if now.Sub(n.probed) >= probeGap(waited) {
+			if now.Sub(n.probed) >= probeGap(waited) && (n.down || r.probeCredit.isLeft(now)) {
 				r.probe(n, now)
 			}
 		}
@@ -176,6 +176,7 @@ func (r *Router) probe(n *node, now time.Time) {
 		n.probing = false
 		if err == nil || stated {
 			r.hear(n, now, time.Now())
+			r.probeCredit.noteAnswer()
 		}
 		n.down = n.heard.Before(now)
 		n.mismatch, _ = errors.AsType[*mismatch](err)
