@@ -19,6 +19,11 @@ A follower writes and syncs as much as its leader, so a move frees only CPU. A n
 
 Each row also allows a move to a nearly unused node. The older simulations of slow machines pass as before. I had expected them to need the second row, since a machine that loses half its cores never uses 60% of them.
 
+## Thin shards
+
+Sixty noisy machines with sixty shards still made 105 moves for balance in five minutes. Each shard had so little load that the cluster counted as quiet, where a node on probation may take shards too.
+In 67 of those moves, the receiving node had earlier handed a shard over for being slow. Probation now holds while any shard is in use. That has not been run on such machines again.
+
 ## The errors during a move
 
 The nodes' metrics had shown `unavailable` for one publish in eleven. Twelve forced moves under 200 lives a second gave about 400 such errors, and no caller of the SDK saw one.

@@ -49,6 +49,7 @@ type assignment struct {
 	fit    map[ids.Shard][]string
 	total  int       // the sum of the weights
 	busy   bool      // some shard has more load than quietLoad
+	inUse  bool      // some shard has at least IdleLoad
 	apart  ids.Shard // see View.apart
 
 	led       map[string][]ids.Shard // the shards that each node leads, the lightest first
@@ -73,6 +74,7 @@ func (v View) assignment() assignment {
 		s.weight[shard] = max(r.Load, quietLoad)
 		s.total += s.weight[shard]
 		s.busy = s.busy || r.Load > quietLoad
+		s.inUse = s.inUse || r.Load >= IdleLoad
 		s.warmingUp[url] = s.warmingUp[url] || !r.WarmedUp
 		s.assign(shard, url)
 		if v.MustHandOver(shard, url) {
@@ -260,10 +262,13 @@ func (s assignment) relief() []handover {
 	return nil
 }
 
-// mayRelieve reports whether a node may be given a shard to help a busier one. In a quiet cluster
+// mayRelieve reports whether a node may be given a shard to help a busier one. In an idle cluster
 // any node may, which is how a node on probation gets its share back.
 func (s assignment) mayRelieve(url, busy string) bool {
-	return !s.busy || !s.warmingUp[url] && s.speed[url].mayRelieve(s.speed[busy])
+	if !s.busy {
+		return !s.inUse || !s.speed[url].OnProbation
+	}
+	return !s.warmingUp[url] && s.speed[url].mayRelieve(s.speed[busy])
 }
 
 // worthMoving reports whether evening out two nodes is worth interrupting a shard. A follower writes as much as its

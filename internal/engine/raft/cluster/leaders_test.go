@@ -85,6 +85,22 @@ func TestANodeWithAnUnsettledLeaderGivesNoShardAway(t *testing.T) {
 }
 
 // Each move is planned afresh, so a chain may be left half done.
+func TestANodeOnProbationGetsThinShardsBackOnlyOnceTheyAreIdle(t *testing.T) {
+	for load, moves := range map[int]bool{0: true, 2 * IdleLoad: false} {
+		v := seated("ab:0", "ab:0")
+		for shard, r := range v.Nodes["a"].Hosted {
+			r.Load = load
+			v.Nodes["a"].Hosted[shard] = r
+		}
+		b := v.Nodes["b"]
+		b.Speed.OnProbation = true
+		v.Nodes["b"] = b
+		if leaders := planned(v); strings.Contains(leaders, "b") != moves {
+			t.Errorf("with a load of %d, the leaders are %s", load, leaders)
+		}
+	}
+}
+
 func TestBusyLeadersComeToRest(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
