@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // trySandboxes has everybody who may not make a call try it on a sandbox of the namespace "ml". Then one
@@ -61,6 +62,39 @@ func (a *audit) trySandboxes(bearers map[string]bearer, holder string, hostsNeed
 			try(cmp.Or(admin, row.by), row.method, row.req(), "")
 		}
 	}
+}
+
+// tryManySandboxes is trySandboxes for the calls whose parts each have an outcome.
+func (a *audit) tryManySandboxes(bearers map[string]bearer) {
+	var created struct{ Sandbox withID }
+	a.must("SandboxService/CreateSandbox", fields{"token": token(), "name": "ml/" + token()}, &created)
+	id := created.Sandbox.ID
+	try := func(who, method string, req fields, want string) {
+		req["token"] = token()
+		for _, node := range a.nodes {
+			var reply struct{ Results []struct{ Reason string } }
+			var got string
+			a.until(func() bool {
+				got = a.try(bearers[who].https, 15*time.Second, node, "SandboxService/"+method, req, &reply)
+				return got != noAnswer
+			})
+			for _, part := range reply.Results {
+				got += part.Reason
+			}
+			a.expect("trespass", who+" calls "+method, got, want)
+		}
+	}
+	deletion := fields{"requests": []fields{{"sandbox": id, "expectedGeneration": a.generationOf(id)}}}
+	for _, host := range []string{"vm", "ml"} {
+		try(host, "CreateSandboxes", fields{"names": []string{"ml/" + token()}}, denied)
+		try(host, "DeleteSandboxes", deletion, denied)
+	}
+	try("bob", "CreateSandboxes", fields{"names": []string{"m/" + token(), "ml/" + token()}}, denied)
+	try("bob", "CreateSandboxes", fields{"names": []string{"m/" + token()}, "source": id}, "not_found")
+	try("bob", "DeleteSandboxes", deletion, "not_found")
+	try("ada", "CreateSandboxes", fields{"names": []string{"ml/" + token()}}, "")
+	a.must("SandboxService/GetSandbox", fields{"sandbox": id}, nil)
+	try("ada", "DeleteSandboxes", deletion, "")
 }
 
 // openSandbox returns a new sandbox that has one checkpoint, and a holder as its writer.

@@ -200,6 +200,7 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 	a.try(bearers["bob"].https, 5*time.Second, a.nodes[0], "TenantService/ListNamespaces", fields{"namespaces": []string{"ml"}}, &theirs)
 	a.expect("trespass", "a user lists another's namespace", theirs["namespaces"], nil)
 	a.trySandboxes(bearers, holder, hostsNeedGrants)
+	a.tryManySandboxes(bearers)
 	a.tryForgeries(bearers["vm2"], bearers["bob"], kept.Hold, holder)
 	a.tryOtherDoors(map[string]*http.Client{"nobody": nobody, "a host": bearers["vm"].https, "a user": bearers["ada"].https, "an admin": a.https})
 
@@ -294,7 +295,7 @@ func (a *audit) tryOtherDoors(callers map[string]*http.Client) {
 	doors[sandboxes+"GetSandbox"] = bearers
 	doors[sandboxes+"ConfirmSandbox"] = "a host, an admin"
 	doors[sandboxes+"CloseSandbox"] = "a host, an admin"
-	for _, method := range []string{"ListCheckpoints", "RollBackSandbox", "SetSandboxExpiry", "DeleteSandbox", "UndeleteSandbox"} {
+	for _, method := range []string{"ListCheckpoints", "RollBackSandbox", "SetSandboxExpiry", "DeleteSandbox", "UndeleteSandbox", "CreateSandboxes", "DeleteSandboxes"} {
 		doors[sandboxes+method] = "a user, an admin"
 	}
 	posing := map[string]string{"Content-Type": "application/json", "Tidemark-From": a.nodes[1], "X-Forwarded-For": "127.0.0.1"}
