@@ -21,6 +21,8 @@ These are the nodes' TCP segments by connection, in `bench --production`, with e
 Callers' own calls caused a third of them. The collector caused another third, the notes that a record is shipped 44, and reads 36. Even a lightly used shard makes about 55 commits a second for such chores, of which 18 are the benchmark's endless mark.
 So sixty such shards would make 3,300 a second beside their calls, and the cure is [to use few](how-many-shards.md).
 
+With four shards in both, and 600 references a second, seven nodes took 3,811 µs for a reference and three took 3,033. They sent 27 and 22 packets.
+
 ## The designs
 
 `go run ./lab/packets` estimates the packets to hosts, through relays and for Raft. It leaves out the store, witnesses, heartbeats and gossip, which no design changes.

@@ -51,9 +51,22 @@ Three nodes shared two cores of a busy machine, and both programs have sandboxes
 | Rounds of 48, with forks of 12 | 1,420 | 20 | 0 |
 | Rounds of 96, with forks of 24 | 1,680 | 0 | 0 |
 
+The finished door then ran the cases of `bench life`, again once each, with all nodes on two cores of that machine.
+
+| Case | Result |
+|---|---|
+| 3,000 lives a second for 9 s, after 1,700 had given 1,390 | 1,220, 1,720 and 1,950 a second, in steps of 3 s. Another tenant's pins took about 200 ms, and none failed. |
+| Its end | The backlog took about 5 s, which is its callers' patience. **A pin's p99 was under 50 ms only after 6 s.** |
+| A storm of 5,000 lives | The p99 of a whole life was 2.7 s. |
+| One API key sets names | All of 1,900 a second, with a p99 of 162 ms. Offered 4,000, it got 2,160. |
+| One node of four is killed, at 800 lives a second | No call failed. A pin's p99 was 239 ms in the first 2 s, and 43 ms in the next. |
+| The store is frozen for 18 s | The nodes took 1.1 to 1.3 cores, against 1.7 before, however long the backlog grew. That is the first tries of new calls. **The backlog of 13,000 then took 6 to 9 s.** |
+| A purge of 8,000 sandboxes | It took 1.6 s. **A pin's p99 in those 3 s was 64 ms.** |
+
 ## What it costs
 
 - A node reads and authorises a call before it decides about it. Over plain HTTP that is a large part of the call, and a waiting call keeps its connection. TLS handshakes do not pass the door.
 - A surplus call usually ends at its deadline while it is at a node. The SDK then waits up to 50 ms more, to learn that the call never started and need not be undone.
 - A backlog keeps the cores full until it is gone, so new calls see the times of a full node meanwhile.
+- Calls that a limit refuses as `overloaded`, while their shard waits for a slow store, are still retried every second or two. On sixty machines in such a state, nodes answered 10 adds for each reference.
 - A tenant is as the request claims, before its grant is checked. A false claim is denied afterwards, and a caller gets 320 denials a second.
