@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,24 +13,33 @@ import (
 	"github.com/tidemark/tidemark/internal/store/beacon"
 	"github.com/tidemark/tidemark/internal/store/hedge"
 	"github.com/tidemark/tidemark/internal/store/probe"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A committee is not enough for a seal: a find is quicker than a denial, so a few nodes that share a copy would be each
 // other's committee. So a majority must take part. Where that is cheap, it looks for the objects themselves. Otherwise one member of
 // the committee, its *chair*, has the majority look for a beacon. All nodes choose the same chair, so one beacon serves them all.
-// Nothing but the cost depends on that. A node whose chair fails writes a beacon itself.
+// Nothing but the cost depends on that. Only a few nodes are ever asked to be the chair, and a node writes beacons
+// itself only if they all fail, and then seldom. So lateness, which more beacons would only add to, cannot multiply the work.
 
 const (
 	// beaconTimeout is how long seals wait for a beacon to be written.
 	beaconTimeout = time.Second
-	// Once the rest of the committee has answered, the chair has chairPatience times as long again, and at least witnessLate.
-	// So a store that stalls for everybody is no reason to do without the chair.
+	// mostChairs is how many nodes may be the chair.
+	mostChairs = 3
+	// Once the rest of the committee has answered, a chair that is not silent has chairPatience times as long
+	// again, and at least as long as two witnesses in a row. Its own poll may take that long.
 	chairPatience = 3
-	// lateChairRests is short, or a store's rare slow replies would soon have each node with a chair of its own.
-	lateChairRests = 2 * time.Second
+	// busyChairRests is how long the next chair takes the place of one that has too many calls.
+	busyChairRests = 2 * time.Second
 	// directHeadCost is the time in which the cluster may spend one HEAD, beyond its committees', on having a majority
 	// look for the objects themselves. That is what a chair's rounds would cost. A node may be directBurst ahead.
 	directHeadCost, directBurst = 500 * time.Microsecond, 500 * time.Millisecond
+)
+
+var (
+	errLateBeacon = errors.New("the store is too slow")
+	errLateChair  = errors.New("the chair has not answered")
 )
 
 // confirmSeal is confirm for new layers. It makes each of its polls with newPoll.
@@ -40,16 +50,26 @@ func (w *witnesses) confirmSeal(ctx context.Context, newPoll func() *poll) error
 		p.needMajority()
 		return p.run(ctx)
 	}
-	if outcome, settled := w.confirmWithChair(ctx, p); settled {
-		return outcome
+	for range mostChairs {
+		chair, exists := w.chair()
+		if !exists {
+			break
+		}
+		if outcome, settled := w.confirmWithChair(ctx, p, chair); settled {
+			return outcome
+		}
+		p = newPoll()
 	}
-	p = newPoll()
 	if err := p.run(ctx); err != nil || !p.hasEnough() || p.found >= p.majority {
 		return err
 	}
-	err := w.beacons.Vouch(ctx, keys[len(keys)-1], func() error { return nil })
-	if errors.Is(err, beacon.ErrUnwritten) { // A bucket that is full or slow must not stop seals.
+	err := w.ownBeacons.Vouch(ctx, keys[len(keys)-1], func() error { return nil })
+	// A full bucket must not stop seals. A store that is only slow or throttled gets no further load.
+	isStrained := errors.Is(err, errLateBeacon) || s3.IsThrottled(err)
+	if errors.Is(err, beacon.ErrUnwritten) && !isStrained {
 		err = w.AskMajority(ctx, keys)
+	} else if isStrained {
+		return fmt.Errorf("%w: %v", ErrBusy, err)
 	}
 	if errors.Is(err, errFewVotes) {
 		return nil
@@ -74,8 +94,8 @@ func (w *witnesses) affordsMajority(p *poll) bool {
 }
 
 // confirmWithChair runs a poll as if the chair had agreed, while it asks the chair. It settles nothing if the chair then fails.
-func (w *witnesses) confirmWithChair(ctx context.Context, p *poll) (outcome error, settled bool) {
-	chair, early := w.chair(), p.early.Load()
+func (w *witnesses) confirmWithChair(ctx context.Context, p *poll, chair string) (outcome error, settled bool) {
+	early := p.early.Load()
 	began := time.Now()
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
@@ -86,9 +106,7 @@ func (w *witnesses) confirmWithChair(ctx context.Context, p *poll) (outcome erro
 	if _, denied := errors.AsType[earlyDenial](outcome); denied {
 		return outcome, true
 	}
-	late := time.AfterFunc(max(chairPatience*time.Since(began), witnessLate), stop)
-	defer late.Stop()
-	switch answer := <-answers; {
+	switch answer := w.awaitChair(chair, answers, max(chairPatience*time.Since(began), 2*w.timeout())); {
 	case answer.agrees():
 		return outcome, true
 	case ctx.Err() != nil:
@@ -98,23 +116,40 @@ func (w *witnesses) confirmWithChair(ctx context.Context, p *poll) (outcome erro
 	case answer.denies():
 		w.note(answer, 0, 0)
 		w.passOver(chair, troubleLasts)
-	case asking.Err() != nil, errors.Is(answer.err, ErrBusy):
-		w.passOver(chair, lateChairRests)
+	case errors.Is(answer.err, ErrBusy):
+		w.passOver(chair, busyChairRests)
 	default:
 		w.passOver(chair, troubleLasts)
 	}
 	return nil, false
 }
 
-// chair returns the node with the highest URL of those that are fit, which may be this one.
-func (w *witnesses) chair() string {
-	chair := w.peers.Self()
-	for _, url := range slices.Backward(slices.Sorted(slices.Values(w.peers.Others()))) {
-		if url > chair && !w.isPassedOver(url) && !w.cannotLook(url) {
-			return url
+// awaitChair counts its patience in ticks, so that a pause of this node does not use it up.
+func (w *witnesses) awaitChair(chair string, answers <-chan testimony, patience time.Duration) testimony {
+	ticker := time.NewTicker(witnessLate)
+	defer ticker.Stop()
+	for ; patience > 0 && !w.isSilent(chair); patience -= witnessLate {
+		select {
+		case answer := <-answers:
+			return answer
+		case <-ticker.C:
 		}
 	}
-	return chair
+	return testimony{url: chair, err: errLateChair}
+}
+
+func (w *witnesses) isSilent(url string) bool { return url != w.peers.Self() && w.peers.IsSilent(url) }
+
+// chair returns the first that is fit of the few running nodes with the highest URLs. That may be this node.
+func (w *witnesses) chair() (url string, exists bool) {
+	running := slices.DeleteFunc(append(w.peers.Others(), w.peers.Self()), w.isSilent)
+	slices.Sort(running)
+	for _, url := range slices.Backward(running[max(len(running)-mostChairs, 0):]) {
+		if !w.isPassedOver(url) {
+			return url, true
+		}
+	}
+	return "", false
 }
 
 func (w *witnesses) passOver(chair string, duration time.Duration) {
@@ -156,8 +191,10 @@ func (w *witnesses) AskMajority(ctx context.Context, keys []string) error {
 	return errFewVotes
 }
 
-// Majority implements beacon.Cluster.
-func (w *witnesses) Majority() int { return (len(w.peers.Others()) + 1) / 2 }
+// Size implements beacon.Cluster.
+func (w *witnesses) Size() (nodes, buckets int) {
+	return len(w.peers.Others()) + 1, len(w.layers.guards)
+}
 
 // FindBeacon implements beacon.Cluster.
 func (w *witnesses) FindBeacon(key string) error {
@@ -184,6 +221,9 @@ func (w *witnesses) WriteBeacon() (key string, err error) {
 		defer w.layers.deleteBeacon(key)
 		return attempt{key, w.layers.writeBeacon(ctx, key)}
 	})
+	if first.err != nil && ctx.Err() != nil {
+		return "", errLateBeacon
+	}
 	return first.key, first.err
 }
 

@@ -25,7 +25,7 @@ func (n *comparingNode) busily() *comparingNode {
 // A distantBucket takes one round trip for each request that a seal makes, and counts those.
 type distantBucket struct {
 	*memoryBucket
-	requests atomic.Int64
+	requests, beacons atomic.Int64
 }
 
 const roundTrip = 20 * time.Millisecond
@@ -43,6 +43,9 @@ func (b *distantBucket) Head(ctx context.Context, key string) (s3.Head, error) {
 }
 
 func (b *distantBucket) Create(ctx context.Context, key string, data []byte) error {
+	if strings.HasPrefix(key, probe.Prefix) {
+		b.beacons.Add(1)
+	}
 	b.travel(ctx, key)
 	return b.memoryBucket.Create(ctx, key, data)
 }
@@ -73,6 +76,42 @@ func TestBusyNodesShareOneChairsBeacons(t *testing.T) {
 			if requests := bucket.requests.Load(); requests > 41*seals/10 {
 				t.Errorf("on %d nodes, %d seals took %d requests", size, seals, requests)
 			}
+		})
+	}
+}
+
+// More beacons would make every chair later still, so a cluster that once fell behind would never catch up.
+func TestTroubledChairsDoNotMultiplyTheBeacons(t *testing.T) {
+	for name, trouble := range map[string]func(*comparingNode){
+		"late":   func(n *comparingNode) { n.delay.Store(int64(time.Second)) },
+		"frozen": func(n *comparingNode) { n.frozen.Store(true) },
+		"busy":   func(n *comparingNode) { n.busy.Store(true) },
+	} {
+		onComparingCluster(t, func(t *testing.T, c *comparingCluster) {
+			c.names = strings.Split("abcdefghijklmno", "")
+			bucket := &distantBucket{memoryBucket: c.original}
+			var nodes []*comparingNode
+			for _, name := range c.names {
+				nodes = append(nodes, c.start(name, bucket))
+			}
+			for _, n := range nodes[11:] {
+				trouble(n)
+			}
+			bucket.beacons.Store(0)
+			var sealing sync.WaitGroup
+			for i := range 1000 { // for one second
+				sealing.Go(func() {
+					if !nodes[i%11].busily().sealsIn(c.original) {
+						t.Errorf("with %s chairs, a seal was refused", name)
+					}
+				})
+				time.Sleep(time.Millisecond)
+			}
+			sealing.Wait()
+			if beacons := bucket.beacons.Load(); beacons > 150 {
+				t.Errorf("with %s chairs, a second's seals took %d beacons", name, beacons)
+			}
+			time.Sleep(compareTimeout)
 		})
 	}
 }

@@ -26,7 +26,8 @@ const (
 // witnesses asks a node's peers what they find, and remembers which of them do not answer well.
 type witnesses struct {
 	further      ration
-	beacons      *beacon.Rounds
+	beacons      *beacon.Rounds // as the chair
+	ownBeacons   *beacon.Rounds
 	beaconWrites hedge.Hedger
 	layers       *Layers
 	peers        Peers
@@ -48,7 +49,7 @@ func newWitnesses(layers *Layers, peers Peers, doubt func()) *witnesses {
 		layers: layers, peers: peers, doubt: doubt, passedOver: map[string]time.Time{}, beaconWrites: hedge.Hedger{Rationed: true, Latency: layers.latency},
 		troubled: map[string]time.Time{}, denied: map[string]time.Time{}, blind: map[string]time.Time{}, speeds: map[string]*hedge.Hedger{},
 	}
-	w.beacons = beacon.New(w)
+	w.beacons, w.ownBeacons = beacon.ForChair(w), beacon.ForOneNode(w)
 	return w
 }
 

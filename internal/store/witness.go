@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/beacon"
 	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
@@ -90,7 +91,7 @@ func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ erro
 	} else {
 		err = look()
 	}
-	if errors.Is(err, s3.ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) && !errors.Is(err, beacon.ErrUnwritten) {
 		return false, nil
 	}
 	return err == nil, err

@@ -27,6 +27,8 @@ type Batcher[T any] struct {
 	Every time.Duration
 	// Spacing takes the place of the usual spacing, unless it is nil.
 	Spacing func() time.Duration
+	// IsDear says that a batch costs the same whatever its size. The spacing then always holds, and MaxBatch does not.
+	IsDear bool
 
 	mu      sync.Mutex
 	waiting []T
@@ -42,7 +44,7 @@ func (b *Batcher[T]) Add(item T) {
 	b.waiting = append(b.waiting, item)
 	switch {
 	case len(b.waiting) > 1:
-	case b.running > 0, b.crowded, b.Every > 0:
+	case b.running > 0, b.crowded, b.Every > 0, b.IsDear:
 		b.beginAfterSpacing()
 	default:
 		go b.begin()
@@ -64,7 +66,10 @@ func (b *Batcher[T]) beginAfterSpacing() {
 
 func (b *Batcher[T]) begin() {
 	b.mu.Lock()
-	batches := slices.Collect(slices.Chunk(b.waiting, MaxBatch))
+	batches := [][]T{b.waiting}
+	if !b.IsDear {
+		batches = slices.Collect(slices.Chunk(b.waiting, MaxBatch))
+	}
 	b.crowded = len(b.waiting) > 1
 	b.waiting = nil
 	b.began = time.Now()

@@ -19,8 +19,11 @@ import (
 )
 
 const (
-	// A round costs two HEADs for each witness. The rounds are spaced so that those come to 2,000 a second at most.
-	spacingPerWitness, leastSpacing = time.Millisecond, 10 * time.Millisecond
+	// In a round, half of the nodes each send a HEAD to each bucket. A chair's rounds are spaced so that
+	// a bucket gets about 1,000 of those a second at most, and a node sends about 250.
+	spacingPerNode, spacingPerBucket = 500 * time.Microsecond, 2 * time.Millisecond
+	// A seal must not wait for its round for longer than its call may last.
+	leastSpacing, mostSpacing = 10 * time.Millisecond, 4 * time.Second
 	// Each round in progress beyond usualRounds doubles the spacing, so that they do not pile up on a store that stalls.
 	usualRounds, mostDoublings = 6, 6
 )
@@ -40,8 +43,8 @@ type Cluster interface {
 	FindBeacon(key string) error
 	// AskMajority fails if most nodes do not find some objects.
 	AskMajority(ctx context.Context, keys []string) error
-	// Majority returns how many peers that takes.
-	Majority() int
+	// Size returns how many nodes and buckets there are.
+	Size() (nodes, buckets int)
 }
 
 // Rounds are one node's beacons. They overlap, so nobody waits for an earlier one to end.
@@ -49,6 +52,8 @@ type Rounds struct {
 	cluster Cluster
 	claims  gather.Batcher[*claim]
 	running atomic.Int32
+
+	forOneNode bool
 }
 
 // A claim is one caller's part in a round.
@@ -59,17 +64,27 @@ type claim struct {
 	outcome chan error
 }
 
-// New returns rounds that cost nothing until somebody needs one.
-func New(cluster Cluster) *Rounds {
+// ForChair returns rounds that serve a whole cluster.
+func ForChair(cluster Cluster) *Rounds {
 	r := &Rounds{cluster: cluster}
-	r.claims.Run = r.run
-	r.claims.Spacing = r.spacing
+	r.claims = gather.Batcher[*claim]{Run: r.run, Spacing: r.spacing, IsDear: true}
+	return r
+}
+
+// ForOneNode returns rounds that are so far apart that those of all nodes together cost as much as one chair's.
+func ForOneNode(cluster Cluster) *Rounds {
+	r := ForChair(cluster)
+	r.forOneNode = true
 	return r
 }
 
 func (r *Rounds) spacing() time.Duration {
-	usual := max(time.Duration(r.cluster.Majority())*spacingPerWitness, leastSpacing)
-	return usual << min(max(r.running.Load()-usualRounds, 0), mostDoublings)
+	nodes, buckets := r.cluster.Size()
+	spacing := max(time.Duration(nodes)*spacingPerNode, time.Duration(buckets)*spacingPerBucket, leastSpacing)
+	if r.forOneNode {
+		spacing *= time.Duration(nodes)
+	}
+	return min(spacing<<min(max(r.running.Load()-usualRounds, 0), mostDoublings), mostSpacing)
 }
 
 // Vouch calls look, which must fail unless this node finds some objects whose uploads have ended. The sample is the key
@@ -109,7 +124,7 @@ func (r *Rounds) run(claims []*claim) {
 	began := time.Now()
 	key, err := r.cluster.WriteBeacon()
 	if err != nil {
-		err = fmt.Errorf("%w: %v", ErrUnwritten, err)
+		err = fmt.Errorf("%w: %w", ErrUnwritten, err)
 		return
 	}
 	claims = foundWithin(time.Since(began)/4, claims)
