@@ -56,4 +56,5 @@ Every local test had one bucket, and we had counted a round as two HEADs for eac
 | More than 256 callers got several rounds at once, and a lone one ignored the spacing. | Neither does. |
 
 So those sixty nodes write 17 beacons a second, for about 16,000 HEADs, and four times that at the very worst. **That is calculated; the run has not been repeated.** A frozen chair now holds seals up until it is found silent.
+Fifteen nodes with fifteen buckets, starved on four shared cores and offered 800 references a second, served 214 before and about 735 after, in one run each.
 `TestTroubledChairsDoNotMultiplyTheBeacons` counts the beacons. Still to do: a beacon need be only in the buckets of the objects that it vouches for, and the records' witnesses share their room with the seals'.
