@@ -46,6 +46,9 @@ A kubelet sets sysctls and makes top-level cgroups, so `make kubernetes` keeps i
 Pods get addresses on the guest's own network by proxy ARP, and a small program stands in for CoreDNS, so the guest needs no image but ours and no kube-proxy.
 QEMU's port forwarding at first reset each `kubectl exec`, because the calls came from the guest's own address. A route with the source 127.0.0.1 mended that.
 
+The mapped process faults its pages in again twice a second. Its longest wait was 3.5 s in the upgrade, 2.3 s when the pod was deleted, and 6.4 s when both processes were killed.
+That is one run, under emulation on a busy machine. The only other run had a wait of 21 s, and did not record in which step. So these say little about real hosts.
+
 ## Not built
 
 - Draining a machine should suspend its sandboxes. A drain evicts the VMs' pods and not the agent's, so this belongs in a VM's launcher.
