@@ -39,10 +39,6 @@ type audit struct {
 	retries atomic.Int64
 	storms  time.Duration // how long faults go on
 	done    atomic.Bool   // ends them sooner
-	// majorityStopped says that a fault has stopped most of the nodes at once.
-	majorityStopped atomic.Bool
-	// keepsDoubts holds vouchForOthers back, from a loss until the resume that follows its recovery.
-	keepsDoubts atomic.Bool
 	// onlyTickets makes the SDK's hosts take tickets, and the audit's own calls durable.
 	onlyTickets bool
 
@@ -88,7 +84,7 @@ func TestAudit(t *testing.T) {
 func (a *audit) judge(t *testing.T, work ...string) {
 	// What began after the timeout ran out could only fail, and would bury the cause.
 	deadline, _ := a.ctx.Deadline()
-	r := withDoubts(a.soFar()).where(func(e event) bool { return a.began.Add(e.Start).Before(deadline) })
+	r := a.soFar().where(func(e event) bool { return a.began.Add(e.Start).Before(deadline) })
 	if a.ctx.Err() != nil {
 		t.Error("the patience ran out")
 	}
@@ -167,11 +163,8 @@ func (a *audit) join(t *testing.T, file clusterfile.File, credential string) {
 		return sdk
 	}
 	a.sdk = connect(client.Config{Credential: credential})
-	var operator sync.WaitGroup
-	operator.Go(a.vouchForOthers)
 	t.Cleanup(func() {
 		cancel()
-		operator.Wait()
 		a.background.Wait()
 	})
 	a.distant = connect(client.Config{NodeHTTP: &http.Client{Transport: slowPins{a.https.Transport}}})
@@ -248,7 +241,7 @@ func tally(r record) string {
 	for _, e := range r {
 		kind := e.Op
 		switch e.Op {
-		case "fault", "push", "await", "leak", "status", "why", "steer", "recovery", excused, "granting", "quota", "secret":
+		case "fault", "push", "await", "leak", "status", "why", "steer", "recovery", "granting", "quota", "secret":
 			kind += ", " + e.Name
 		case "look":
 			kind += ", " + e.Got

@@ -57,12 +57,10 @@ type saved struct {
 // hosts are fenced while they work.
 type churn struct {
 	*audit
-	jobs  sync.WaitGroup
-	slots chan struct{} // for the jobs that are not asleep
-	over  chan struct{} // wakes the sleepers
-	// forgetful says that releases may be lost.
-	forgetful bool
-	repeated  atomic.Bool // some request has been chosen for a late retry
+	jobs     sync.WaitGroup
+	slots    chan struct{} // for the jobs that are not asleep
+	over     chan struct{} // wakes the sleepers
+	repeated atomic.Bool   // some request has been chosen for a late retry
 
 	mu        sync.Mutex
 	holders   []string
@@ -539,9 +537,6 @@ func (j *job) deepChain() {
 		return
 	}
 	j.stop(vm, head)
-	if j.forgetful {
-		return
-	}
 	j.jobs.Go(func() {
 		e := j.begin(event{Op: "reclaimed", Layer: head.id})
 		j.until(func() bool {

@@ -64,7 +64,6 @@ func emptyDisk(p *local.Process) error {
 // that knows too little.
 func (a *audit) outvote(b *local.Process) error {
 	others := slices.DeleteFunc(a.cluster.Nodes(), func(p *local.Process) bool { return p == b })
-	a.majorityStopped.Store(true)
 	b.Kill()
 	err := errors.Join(copyDisk(b), b.Start(), b.Ready(a.ctx))
 	others[1].Kill()
@@ -129,33 +128,9 @@ func (a *audit) strike(random *rand.Rand, t target) {
 			}
 		}
 	}
-	if len(processes) > 1 {
-		a.majorityStopped.Store(true)
-	}
 	all(h.do)
 	time.Sleep(spell(random))
 	all(h.undo)
 	all(func(p *local.Process) error { return p.Ready(a.ctx) })
 	a.end(e)
-}
-
-// vouchForOthers is an operator who says at once that no caller without a ticket has lost a hold, so that deletion
-// still meets faults. It leaves a doubt that no fault explains, and the bucket then never empties.
-func (a *audit) vouchForOthers() {
-	if a.onlyTickets || a.cluster != nil && *engine == config.EnginePostgres {
-		return
-	}
-	for ; a.ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
-		explained := a.cluster == nil || a.majorityStopped.Load()
-		if !explained || a.keepsDoubts.Load() {
-			continue
-		}
-		var topology struct{ Leaders []string }
-		a.try(a.https, time.Second, pick(a.nodes), "GetTopology", fields{}, &topology)
-		for shard := range topology.Leaders {
-			var seen fields
-			a.try(a.https, 2*time.Second, pick(a.nodes), "AdminService/GetCollector", fields{"shard": shard}, &seen)
-			a.try(a.https, 2*time.Second, pick(a.nodes), "AdminService/ResumeCollector", fields{"shard": shard, "uncleanStop": true, "pauseVersion": seen["pauseVersion"]}, nil)
-		}
-	}
 }

@@ -195,7 +195,7 @@ func answersAreCurrent(r record) record {
 
 func idsAreUnique(r record) record {
 	seen := map[string]bool{}
-	return grants(r, "hold", "add", "save", doubtful, "layer").where(func(e event) (twice bool) {
+	return grants(r, "hold", "add", "save", "layer").where(func(e event) (twice bool) {
 		made := []string{cmp.Or(e.Hold, e.Snapshot)}
 		if e.Op == "layer" {
 			made = []string{e.Layer, e.Got}

@@ -21,7 +21,7 @@ type event struct {
 	Hold     string  `json:"hold,omitempty"`
 	// Old says that the token may have been below the horizon by the end.
 	Old bool `json:"old,omitempty"`
-	// Until is when a doubtful grant stops keeping its bytes, or when a snapshot expires.
+	// Until is when a snapshot expires.
 	Until time.Duration `json:"until,omitempty"`
 
 	// Amount is what a request uses of a quota's Limit, or the time at which a checkpoint was made.

@@ -23,7 +23,7 @@ type disaster struct {
 	random *rand.Rand
 }
 
-// TestRecovery loses two nodes of three for good. After the resume it replaces them, loses
+// TestRecovery loses two nodes of three for good. It then replaces them, loses
 // all three, and recovers on a disk that never saw the first recovery.
 func TestRecovery(t *testing.T) {
 	underLoad(t, true, func(f *disaster) {
@@ -34,7 +34,7 @@ func TestRecovery(t *testing.T) {
 		nodes[0].Kill() // as soon as it is recovered
 		f.local(nodes[0].Start())
 		f.crash(nodes[:1])
-		f.resume()
+		f.inspect()
 
 		// A shard with fewer than three voters answers nothing early, and so would have nothing to doubt.
 		var added []*local.Process
@@ -52,7 +52,7 @@ func TestRecovery(t *testing.T) {
 		living := append(nodes[1:2:2], added...)
 		f.crash(living)
 		f.storm(living)
-		f.resume()
+		f.inspect()
 		for _, p := range []*local.Process{nodes[0], nodes[2]} {
 			f.mustRun("node", "remove", p.URL, "--node", living[0].URL)
 		}
@@ -61,7 +61,7 @@ func TestRecovery(t *testing.T) {
 }
 
 // TestRecoveryOfSomeShards recovers one or two shards at a time, while the others
-// lose nothing. Every other time, a second loss follows before the resume.
+// lose nothing. Every other time, a second loss follows at once.
 func TestRecoveryOfSomeShards(t *testing.T) {
 	underLoad(t, false, func(f *disaster) {
 		sets := [][]string{{"1"}, {"0"}, {"0", "2"}, {"2"}, {"1", "2"}, {"0", "1"}}
@@ -77,31 +77,24 @@ func TestRecoveryOfSomeShards(t *testing.T) {
 				lose(sets[f.random.IntN(len(sets))])
 			}
 			f.crash(f.cluster.Nodes())
-			f.resume()
+			f.inspect()
 		}
 	})
 }
 
-// TestRecoveryElsewhere is the operator of a cluster that somebody else breaks and recovers, once.
+// TestRecoveryElsewhere checks a cluster that somebody else breaks and recovers, once.
 func TestRecoveryElsewhere(t *testing.T) {
 	if *safeFor == 0 {
 		t.Skip("it needs -cluster and -safe-for")
 	}
 	a := &audit{storms: *duration}
-	a.keepsDoubts.Store(true)
 	a.joinElsewhere(t)
 	a.throughDisaster(t, func(f *disaster) {
 		t.Logf("make no fault until %v, and run recover before %v", a.began.Add(*safeFor+2*time.Second), a.began.Add(*duration))
-		var shards []string
-		f.await("a shard is in doubt, and every shard answers", func() (all bool) {
-			time.Sleep(time.Second)
-			shards, all = f.status().needingOperator()
-			return all && shards != nil
-		})
-		t.Logf("shards %v are in doubt; make no more faults", shards)
-		f.noteLoss(*safeFor, shards)
-		f.resume()
-		t.Log("deletion is resumed; every shard now needs three replicas")
+		time.Sleep(time.Until(a.began.Add(*duration)))
+		f.await("every shard answers", func() bool { _, all := f.status().needingOperator(); return all })
+		f.noteLoss(*safeFor, nil)
+		f.inspect()
 	})
 }
 
@@ -117,9 +110,7 @@ func underLoad(t *testing.T, secure bool, operate func(*disaster)) {
 }
 
 func (a *audit) newDisaster() *disaster {
-	f := &disaster{churn: a.newChurn(), random: rand.New(rand.NewPCG(*seed, 5))}
-	f.forgetful = true
-	return f
+	return &disaster{churn: a.newChurn(), random: rand.New(rand.NewPCG(*seed, 5))}
 }
 
 // throughDisaster runs the main job, with fences and names, for as long as the operator works.
@@ -139,7 +130,7 @@ func (a *audit) throughDisaster(t *testing.T, operate func(*disaster)) {
 	f.flush()
 	a.heal()
 	f.takeStock()
-	f.finish(t, "forwarded", "fence", "set", "again", doubtful)
+	f.finish(t, "forwarded", "fence", "set", "again")
 }
 
 // finish drops everything that is listed. Then nothing may be left, or paused.
@@ -247,14 +238,12 @@ func (a *audit) shipAll() time.Duration {
 	return shipped
 }
 
-// crashWithoutStore kills all nodes after a second in which they could ship nothing. It returns the time from which answers may be lost.
+// crashWithoutStore kills all nodes after a second in which they could ship nothing. It returns a time before that second.
 func (f *disaster) crashWithoutStore() time.Duration {
 	store := f.cluster.Stores()[0]
 	shipped := f.shipAll()
 	store.Kill()
 	time.Sleep(time.Second)
-	f.keepsDoubts.Store(true)
-	f.majorityStopped.Store(true)
 	for _, p := range f.cluster.Nodes() {
 		p.Kill()
 	}
@@ -334,29 +323,18 @@ func (s status) needingOperator() (shards []string, allAnswer bool) {
 	return shards, true
 }
 
-// resume lets hosts pin again what they may have lost, and then ends the doubts.
-func (f *disaster) resume() {
+// inspect wants nothing to be lost, also once the shards have had time to delete, and no shard to need an operator.
+func (f *disaster) inspect() {
 	f.fsck()
 	f.takeStock()
 	f.fencesHold()
-	f.pinAgain()
 
-	time.Sleep(5 * time.Second) // two rests of the reconciler, for the shards to do their worst
-	f.lookInBucket()
-	f.note(event{Op: "resume"})
-	for shard := range f.status().Shards {
-		var seen fields
-		f.operateOn("GetCollector", fields{"shard": shard}, &seen)
-		f.operateOn("ResumeCollector", fields{"shard": shard, "uncleanStop": true, "pauseVersion": seen["pauseVersion"]}, nil)
-	}
-
-	time.Sleep(6 * time.Second)
+	time.Sleep(11 * time.Second) // some rests of the reconciler, for the shards to do their worst
 	f.takeStock()
 	f.fsck()
 	for _, shard := range f.status().Shards {
-		f.expect("recovery", "one resume lasts", shard.Collector.Paused != "" || shard.Collector.UncleanStop, false)
+		f.expect("recovery", "deletion needs no operator", shard.Collector.Paused != "" || shard.Collector.UncleanStop, false)
 	}
-	f.keepsDoubts.Store(false)
 }
 
 func (f *disaster) fsck() {
@@ -411,7 +389,7 @@ func (f *disaster) lookInBucket() (found map[string]int64) {
 func (f *disaster) takeStock() {
 	stock := f.begin(event{Op: "stock"})
 	pins := map[string]event{}
-	fenced := fences(withDoubts(f.soFar())) // their holds may be on their way out
+	fenced := fences(f.soFar()) // their holds may be on their way out
 	for _, e := range grants(f.soFar(), "hold") {
 		pins[e.Hold] = e
 	}
@@ -448,26 +426,11 @@ func (f *disaster) takeStock() {
 // fencesHold tries each fenced holder on each shard.
 func (f *disaster) fencesHold() {
 	shards := len(f.status().Shards)
-	each(grants(withDoubts(f.soFar()), "fence"), func(e event) {
+	each(grants(f.soFar(), "fence"), func(e event) {
 		for shard := range shards {
 			reason := noAnswer
 			f.until(func() bool { reason = f.probe(strconv.Itoa(shard), e.Holder); return reason != noAnswer })
 			f.expect("recovery", "a fence is on every shard", reason, "holder_fenced")
 		}
-	})
-}
-
-// pinAgain has a new holder pin the heads of half the pins that may be lost, for good.
-func (f *disaster) pinAgain() {
-	r := withDoubts(f.soFar())
-	holder := f.register(churned+"-again", token())
-	l := newLedger(r)
-	pins := r.of(doubtful).where(func(e event) bool { return e.List == nil }) // an add lists its layers
-	each(pins.where(func(e event) bool { return e.Until == never && l.until(e) == never && rand.N(2) == 0 }), func(lost event) {
-		var vm granted
-		e := f.begin(event{Op: "hold", Token: token(), Holder: holder, Layer: lost.Got})
-		e.Err = f.call("Pin", fields{"token": e.Token, "holder": holder, "layer": lost.Got}, &vm)
-		e.Hold, e.Got = vm.Hold.ID, vm.Hold.Layer
-		f.end(e)
 	})
 }

@@ -184,9 +184,6 @@ var lies = map[string]map[string]record{
 		"a dangling name": inTurn(event{Op: "restored"}, event{Op: "listed name", Name: "x:1", Snapshot: "s"}),
 	},
 	"a recovery goes as its runbook says": {"an object goes": inTurn(event{Op: "recovery", Want: "0", Got: "1"})},
-	"lost references keep their bytes until the resume": {
-		"an ancestor goes": inTurn(aChild, event{Op: doubtful, Hold: "a", Got: "child", Until: time.Hour}, aLoss),
-	},
 	"a recovery keeps the rest": {
 		"a snapshot goes":    inTurn(aSave, event{Op: "stock"}),
 		"a hold goes":        inTurn(aHold, event{Op: "stock"}),

@@ -60,8 +60,8 @@ func TestRecoveryOfAParentsShard(t *testing.T) {
 	child := saved{}
 	home := shardOf(parent.head.id)
 	f.lose(home[1:], func() { child = j.forkUntil(parent.head, func(shard string) bool { return shard != home }) })
-	f.resume()
-	f.dropAll("", "none") // the holds that the operator took
+	f.inspect()
+	f.dropAll("", "none")
 	f.remove(parent.id)
 	f.collect()
 	f.askWhoKeeps(parent.head.id, []string{child.id})
@@ -77,7 +77,7 @@ func TestRecoveryOfAChildsShard(t *testing.T) {
 		j.forkUntil(parent.head, func(shard string) bool { return shard[1:] == other })
 		f.remove(parent.id)
 	})
-	f.resume()
+	f.inspect()
 	f.finish(t)
 }
 
@@ -98,7 +98,7 @@ func TestRecoveryKeepsASeal(t *testing.T) {
 		f.await("the parent is published", publish)
 		child = j.forkUntil(parent, func(shard string) bool { return shard != shardOf(parent.id) })
 	})
-	f.resume()
+	f.inspect()
 	f.expect("recovery", "the child is kept", f.call("GetSnapshot", fields{"snapshot": child.id}, nil), "")
 	f.remove(again.id)
 	f.release(draft.Hold.ID)
@@ -124,9 +124,9 @@ func TestRecoveryAndNewShards(t *testing.T) {
 		grow(4)
 		child, forgotten.holder = j.forkUntil(parent.head, on("l3")), f.register("forgotten", "1")
 	})
-	f.resume()
+	f.inspect()
 	each(list[holder](f.audit, "ListHolders", "holders", fields{}), func(h holder) {
-		if h.ID != forgotten.holder && !h.Fenced { // That ends the holds that the operator took.
+		if h.ID != forgotten.holder && !h.Fenced {
 			f.fence(h.ID)
 		}
 	})
@@ -181,7 +181,7 @@ func TestRecoveryKeepsAHost(t *testing.T) {
 		var lost event
 		f.lose("0", func() { lost = boot(host) })
 		f.note(event{Op: "register", Name: churned, Holder: lost.Holder})
-		f.resume()
+		f.inspect()
 		f.expect("recovery", "a host that was kept has its ID", boot("old").Holder, lives[0].Holder)
 		lives = append(lives, lost)
 		for _, host := range []string{host + "-newcomer"} {

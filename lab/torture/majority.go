@@ -19,7 +19,7 @@ func (o Options) checkLoseMajority() error {
 }
 
 // loseMajority is the script of a run that loses a majority's disks. A third of its storms
-// come before the loss, a third during the doubt, and a third after the resume.
+// come before the loss, and the others after the recovery.
 func loseMajority(ctx context.Context, r *run) (bool, error) {
 	old := r.users
 	storms := func() (bool, error) { return r.injector.Run(ctx, r.Duration/3) }
@@ -59,7 +59,7 @@ func loseMajority(ctx context.Context, r *run) (bool, error) {
 	}
 	for _, steps := range [][]func(context.Context) error{
 		{lose, old.Survey, succeed},
-		{pause, pause, old.Survey, r.injector.Resume},
+		{pause, pause, old.Survey, r.injector.Check},
 		{pause, old.Survey, old.Discard},
 	} {
 		recovered, err := storms()

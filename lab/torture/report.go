@@ -117,7 +117,7 @@ func writeCounts(text *bytes.Buffer, v checker.Verdict) {
 	fmt.Fprintf(text, "\nWHAT HAPPENED\n%d layers: %d on another shard than their parent, %d uploaded after their deletion\n", v.Layers, v.Linked, v.Orphans)
 	fmt.Fprintf(text, "the latest retry that got its outcome came after %v\n", v.LatestRetry.Round(time.Second))
 	if v.Results[history.Loss] != nil {
-		fmt.Fprintf(text, "%d snapshots and holds had to survive the loss, and %d more layers had to stay until the resume\n", v.Kept, v.Forgettable)
+		fmt.Fprintf(text, "%d snapshots and holds had to survive the loss\n", v.Kept)
 	}
 	for _, op := range slices.Sorted(maps.Keys(v.Results)) {
 		if op == history.Begin || op == history.End || op == history.Decoy || op == history.Bucket || op == history.Fault {

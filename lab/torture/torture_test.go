@@ -190,8 +190,8 @@ func TestLossOfAMajority(t *testing.T) {
 	o.Rate = 10
 	v, err := Run(t.Context(), o)
 	requireClean(t, o, v, err)
-	if v.Kept == 0 || v.Forgettable == 0 {
-		t.Errorf("%d snapshots and holds had to survive, and %d layers could be forgotten", v.Kept, v.Forgettable)
+	if v.Kept == 0 {
+		t.Error("no snapshot or hold had to survive")
 	}
 }
 

@@ -40,7 +40,6 @@ const (
 	NoOperator   Rule = "P6 needs no operator"
 	CopyDeletes  Rule = "P1 a copy deletes nothing"
 	SurvivesLoss Rule = "P1 survives a recovery"
-	UntilResume  Rule = "P2 stays until the resume"
 )
 
 // A Violation is a broken promise.
@@ -66,9 +65,8 @@ type Verdict struct {
 	// Layers counts those made, Linked those on another shard than their
 	// parent, and Orphans those uploaded after the store had deleted them.
 	Layers, Linked, Orphans int
-	// Kept counts the snapshots and holds that had to survive the loss of a majority,
-	// and Forgettable the other layers that had to stay until the resume.
-	Kept, Forgettable int
+	// Kept counts the snapshots and holds that had to survive the loss of a majority.
+	Kept int
 	// LatestRetry is the longest time from a token's first use to a retry that got its outcome.
 	LatestRetry time.Duration
 }
@@ -166,11 +164,9 @@ func (c *checker) add(e *history.Event) {
 	case history.Denial:
 		// A false 404 excuses nothing.
 	case history.Loss:
-		c.addLoss(e)
+		c.addLoss()
 	case history.Survey:
 		c.addSurvey(e)
-	case history.Resume:
-		c.past.untilResume = nil
 	case history.Discard:
 		c.past = past{used: c.past.used}
 	default:

@@ -122,7 +122,6 @@ func (s story) lose(logsEnd float64) {
 	s.at(logsEnd, "loss", h.Event{Op: h.Loss})
 	s["loss"].End = 25 * time.Second
 	s.at(30, "survey", h.Event{Op: h.Survey, Things: []h.Thing{holder, snapshot, hold}, Keys: []string{key("root"), key("leaf")}})
-	s.at(35, "resume", h.Event{Op: h.Resume})
 	s.at(45, "discard", h.Event{Op: h.Discard})
 }
 
@@ -177,10 +176,6 @@ var allowed = map[string]func(story){
 	"a zombie that finds its layer gone":   func(s story) { s.again("read", 55).Result = h.Missing },
 	"a DELETE that is repeated much later": func(s story) { s.again("sweep leaf", 75) },
 	"a loss that keeps everything":         func(s story) { s.lose(22) },
-	"a hold of the last seconds is forgotten": func(s story) {
-		s.lose(3)
-		s["survey"].Things = []h.Thing{holder, snapshot}
-	},
 	"a deletion that takes effect long after its only attempt gave up": func(s story) {
 		s["delete"].Result = h.Unavailable
 		s.again("get", 33)
@@ -372,17 +367,19 @@ var forbidden = map[Rule]map[string]func(story){
 			s.lose(22)
 			s["survey"].Keys = []string{key("leaf")}
 		},
-		"it is swept after the resume": func(s story) {
+		"it is swept before its discard": func(s story) {
 			s.lose(22)
 			s.move("discard", 60)
 		},
-	},
-	UntilResume: {
+		"a hold of the last seconds is forgotten": func(s story) {
+			s.lose(3)
+			s["survey"].Things = []h.Thing{holder, snapshot}
+		},
 		"a forgotten hold's layer is swept": func(s story) {
 			s.loseTheLastHold()
 			s.move("sweep leaf", 33)
 		},
-		"its root is not in the bucket": func(s story) {
+		"a forgotten hold's root is not in the bucket": func(s story) {
 			s.loseTheLastHold()
 			s["survey"].Keys = []string{key("leaf")}
 		},

@@ -1,9 +1,8 @@
 // Package faults injects faults into a local cluster, and records what it did. A seed chooses the
 // faults, and several can be in force at once.
 //
-// Faults come in storms of 45 seconds. After each storm the cluster must recover with no help,
-// except an operator's word for the hosts, which have no tickets. Otherwise a restart in a later storm
-// could hide that it had been stuck.
+// Faults come in storms of 45 seconds. After each storm the cluster must recover with no help.
+// Otherwise a restart in a later storm could hide that it had been stuck.
 package faults
 
 import (
@@ -122,8 +121,7 @@ type Injector struct {
 	deck     []kind
 	hand     []kind // what is left of the shuffled deck
 	random   *rand.Rand
-	// recovering is set from the loss of a majority until the operator resumes deletion.
-	recovering bool
+
 	// logsLost is set if, in this storm, half of a shard's disks may have been damaged at once.
 	logsLost atomic.Bool
 	// oneCopy is set from a recovery in a storm until all replicas are rebuilt. No image is taken

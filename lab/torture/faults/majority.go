@@ -2,7 +2,6 @@ package faults
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
@@ -39,8 +38,7 @@ func (f *fault) loseMajority(stopUsers func()) (lost, survivors []*process) {
 	f.users.Probe(f.ctx)
 	f.wait(3*time.Second, 8*time.Second) // less than replace_after
 	loss := history.Event{Op: history.Loss, Start: f.record.Now(), Result: history.OK}
-	f.users.Ship(f.ctx)
-	f.users.LeaveDraft(f.ctx) // no snapshot can be lost, so only a late hold puts a layer at risk
+	f.users.LeaveDraft(f.ctx) // so that the very last answer is all that keeps a layer
 	f.crash(lost...)
 	stopUsers()
 	clock.Sleep(f.ctx, time.Second) // for the last DELETEs to be recorded
@@ -48,11 +46,10 @@ func (f *fault) loseMajority(stopUsers func()) (lost, survivors []*process) {
 	for _, n := range lost {
 		f.wipe(n)
 	}
-	f.recovering = true
 	return lost, survivors
 }
 
-// startAgain follows the runbook up to the resume. The lost nodes come back with empty disks, either
+// startAgain follows the runbook. The lost nodes come back with empty disks, either
 // before the recovery or after it.
 func (f *fault) startAgain(lost, survivors []*process) error {
 	f.restart(survivors...)
@@ -93,14 +90,9 @@ func (in *Injector) SetUsers(users *workload.Workload) {
 	in.users = users
 }
 
-// Resume runs fsck, which must find nothing, and ends the doubts. From then on the shards must need no operator.
-func (in *Injector) Resume(ctx context.Context) (err error) {
-	f := in.newFault(ctx, kind{name: "resume", cause: func(f *fault) {
-		err = f.operate("fsck")
-		f.record.Add(history.Event{Op: history.Resume, Start: f.record.Now(), Result: history.OK})
-		err = errors.Join(err, f.operate("gc", "resume", "--unclean-stop"))
-		f.recovering = false
-	}})
+// Check runs fsck, which must find nothing.
+func (in *Injector) Check(ctx context.Context) (err error) {
+	f := in.newFault(ctx, kind{name: "fsck", cause: func(f *fault) { err = f.operate("fsck") }})
 	f.run()
 	return err
 }

@@ -134,11 +134,7 @@ func (in *Injector) Unattended(ctx context.Context) bool {
 	var last *api.GetCollectorResponse
 	well := func(c *api.GetCollectorResponse) bool {
 		last = c
-		mode := api.ShardMode_SHARD_MODE_SERVING
-		if in.recovering {
-			mode = api.ShardMode_SHARD_MODE_DOUBTING
-		}
-		if c.Mode != mode {
+		if c.Mode != api.ShardMode_SHARD_MODE_SERVING {
 			return false
 		}
 		owns := c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_OWNER

@@ -60,8 +60,6 @@ const (
 	Loss Op = "loss"
 	// Survey has the Things from before the loss that are listed, and the Keys of every object.
 	Survey Op = "survey"
-	// Resume comes just before the operator lets the shards delete again.
-	Resume Op = "resume"
 	// Discard comes just before the test ends all snapshots and holds from before the loss.
 	Discard Op = "discard"
 )
@@ -126,8 +124,6 @@ type Event struct {
 	// Writer and Step make a Publish a checkpoint of a running VM.
 	Writer string `json:"writer,omitempty"`
 	Step   int64  `json:"step,omitempty"`
-	// Durable marks a Pin that asks to be answered only once the bucket has it.
-	Durable bool `json:"durable,omitempty"`
 	// Settled marks a listing made after the cluster has had time to catch up.
 	Settled bool `json:"settled,omitempty"`
 

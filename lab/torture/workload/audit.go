@@ -55,20 +55,13 @@ func (w *Workload) Shards() int { return len(w.anchored()) }
 
 // Probe returns once every shard has committed a write that was sent after
 // the call, and reports whether that was before ctx ended.
-func (w *Workload) Probe(ctx context.Context) bool { return w.probe(ctx, false) }
-
-// Ship returns once the bucket has all that was answered before the call.
-func (w *Workload) Ship(ctx context.Context) bool { return w.probe(ctx, true) }
-
-func (w *Workload) probe(ctx context.Context, durable bool) bool {
+func (w *Workload) Probe(ctx context.Context) bool {
 	var probes sync.WaitGroup
 	for _, anchor := range w.anchored() {
 		probes.Go(func() {
 			s := w.Session(ctx, w.operator)
 			retry(ctx, func() bool { // a token may expire while its shard is down
-				pin := s.Request(history.Pin, anchor)
-				pin.Durable = durable
-				hold := s.Call(pin).Live()
+				hold := s.Call(s.Request(history.Pin, anchor)).Live()
 				return hold != "" && s.Call(history.Event{Op: history.Release, Hold: hold}).OK()
 			})
 		})

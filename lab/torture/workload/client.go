@@ -192,7 +192,7 @@ func (a *Answer) send(ctx context.Context, stub api.RepositoryServiceClient) (er
 		a.Things = []history.Thing{{ID: r.GetHolder()}}
 		return err
 	case history.Pin:
-		request := &api.PinRequest{Token: a.Token, Holder: a.Holder, Target: &api.PinRequest_Layer{Layer: a.Layer}, Presign: rand.N(4) == 0, Durable: a.Durable}
+		request := &api.PinRequest{Token: a.Token, Holder: a.Holder, Target: &api.PinRequest_Layer{Layer: a.Layer}, Presign: rand.N(4) == 0}
 		if a.Snapshot != "" {
 			request.Target = &api.PinRequest_Snapshot{Snapshot: a.Snapshot}
 		}
