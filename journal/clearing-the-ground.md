@@ -66,3 +66,6 @@ Two scripts of old bugs needed the setting. `TestAPlainResumeVouchesForNoLostPin
 They also show that the layer goes once an operator has vouched. A third script wanted `AddLayers` after a failover in an outage, and has gone with that promise.
 
 The promise check has lost the rules `pauses_after_crash` and `every_shard_pauses`, which only the setting could reach. `no_needless_pause` now excuses no pause, in an upgrade either, and the operator ends none.
+
+The audit and the torture have lost their excuses for holds that a recovery loses, and their operator who vouched. With them went the rules `P2 stays until the resume` and "lost references keep their bytes until the resume", whose cases now break the stricter rule.
+The torture still waited for a doubt that lasts, which a run with storms after the loss would have failed. `TestRecoveryElsewhere` needs a cluster on several machines, and has not been run since.

@@ -545,3 +545,5 @@ A model that wrote none of [that change](the-vms-record.md) read its tests again
 | Those whose stand-in is now attached | As strict. The wrong socket of an unattached VM is now a plain failure. |
 | `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` | Stricter. It names the refusal, also on the bare API. |
 | `TestTheOwnersPauseDuringACaptureIsKept` | **It is another test.** The owner now pauses through the agent. A pause at the VMM just before the agent's is still undone, and has gone from the open bugs to the assumptions. |
+
+The audit's `tryOtherDoors` took the calls for many sandboxes for an admin's. It now lists them as a user's, and tries each with hosts, strangers and another's source. A second model found that stricter, which is **model-labelled**.
