@@ -190,6 +190,17 @@ func TestChairs(t *testing.T) {
 				t.Error("the chair vouches for a layer that is only in the copy")
 			}
 		},
+		"AMinorityDoesNotOutvoteOneDenialWhileTheRestAreLate": func(t *testing.T, c *comparingCluster) {
+			nodes, addresses := c.startRedirectable()
+			outrun(c, nodes, addresses)
+			for _, n := range nodes[3:7] {
+				n.frozen.Store(true)
+			}
+			if nodes[0].sealsIn(c.twin) || nodes[1].busily().sealsIn(c.twin) {
+				t.Error("a layer is sealed that is only in the copy")
+			}
+			time.Sleep(compareTimeout)
+		},
 		"AChairThatFailsCostsOnlyTime": func(t *testing.T, c *comparingCluster) {
 			nodes, addresses := c.startRedirectable()
 			addresses[8].target.Store(c.twin)

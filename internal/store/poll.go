@@ -129,8 +129,21 @@ func (p *poll) run(ctx context.Context) error {
 		return fmt.Errorf("%w; it differs from %s", errUnwitnessed, strings.Join(deniers, ", "))
 	case len(deniers)+p.busy > p.found:
 		return ErrBusy
+	case len(deniers) > 0 && len(deniers)+p.busy+p.lateVoters(deniers) > p.found:
+		return fmt.Errorf("%w; it differs from %s, and others have yet to answer", errUnwitnessed, strings.Join(deniers, ", "))
 	}
 	return nil
+}
+
+// lateVoters counts the running peers that have not answered, but for some that are counted already. A denial takes
+// longer than a find. So once there has been one, a few nodes that share a copy must not win because the rest are slow.
+func (p *poll) lateVoters(counted []string) (late int) {
+	for _, url := range p.awaited {
+		if !slices.Contains(counted, url) && !p.witnesses.peers.IsSilent(url) {
+			late++
+		}
+	}
+	return late
 }
 
 func (p *poll) hasEnough() bool {
