@@ -63,6 +63,16 @@ The finished door then ran the cases of `bench life`, again once each, with all 
 | The store is frozen for 18 s | The nodes took 1.1 to 1.3 cores, against 1.7 before, however long the backlog grew. That is the first tries of new calls. **The backlog of 13,000 then took 6 to 9 s.** |
 | A purge of 8,000 sandboxes | It took 1.6 s. **A pin's p99 in those 3 s was 64 ms.** |
 
+Four cases then ran side by side on a 32-core machine of their own, three times (96da199d). The nodes had four cores, and three in the outage. The old door was not run there. No run had a violation.
+
+| Case | Result |
+|---|---|
+| 6,000 lives a second for 9 s, after 3,200 had given 2,340 to 3,140 | 3,020 to 4,270 a second in each step of 3 s. So that was only 1.5 to 2 times the capacity. Another tenant's median was 33 to 73 ms. |
+| Its end | A pin's p99 was 62 to 104 ms from 3 to 6 s later, and 28 to 56 ms in the next 3 s. |
+| A storm of 10,000 lives | The longest took 5.0, 3.0 and 3.1 s. Another tenant's p99 was 0.4 to 1.8 s at its worst. |
+| One node of four is killed, at 1,600 lives a second | No call failed. A pin's p99 was 71 to 104 ms in the first 2 s, and 18 to 51 ms in the next. At the node's return it was 98 to 352 ms. |
+| The store is frozen for 15 s | The nodes took 1.3 to 2.0 cores, against 2.5 to 2.7 before. The backlog was gone within 6 s. |
+
 ## What it costs
 
 - A node reads and authorises a call before it decides about it. Over plain HTTP that is a large part of the call, and a waiting call keeps its connection. TLS handshakes do not pass the door.
