@@ -1,6 +1,6 @@
 # A minority with a copy outvoted witnesses that were slow
 
-- **Status:** fixed, except where no denial comes in time
+- **Status:** partly fixed; it remains where no denial comes in time
 - **Tests:** `TestChairs/AMinorityDoesNotOutvoteOneDenialWhileTheRestAreLate` in `internal/store`
 - **Cost:** After a denial, seals and records wait for peers that run but do not answer, where they could outvote the denier before.
 - **Found by:** A model that tested 6c283084. It happened at e669cc45 too.
@@ -21,3 +21,7 @@ Once there is a denial, each peer that is late and not silent counts as a possib
 ## What is left
 
 If no peer with the original answers within 3 s, the nodes with the copy still go on, as a node does whose peers all hang. The known issue `redirected-bucket` says so.
+With this fix the same rounds confirmed 0, 0, 14 and 0, and up to 76 with more load on those cores. That fits this cause, but no log has shown it to be the only one.
+
+Counting every late peer that runs would close it. But half of the nodes would then stop all seals if their store hung, since a peer that is starved looks like one that cannot look.
+The peer must say which it is: one whose store hangs should answer within its time that it cannot look, and silence from a running peer should then count against.
