@@ -86,3 +86,8 @@ In its first five seconds the stores got 294,000 HEADs and 11,500 PUTs of beacon
 On these machines a chair is often later than its patience. Each node then wrote beacons of its own, now several at a time and hedged, and that load made every later chair late. It starved the witnesses of the shards' records too.
 
 The guess that had been wrong: a fallback that is as dear as the old design is no worse than the old design. It was dearer, since the old one was at least one at a time. No run on one machine had thirty buckets or a long tail.
+
+## The question for sixty small machines
+
+The chair has since been changed so that a late one multiplies no beacons. Does that end the collapse on a real network? It needs sixty witnesses and thirty buckets, but no large catalog and no high rate.
+So the smallest cluster is sixty 2-core nodes, thirty 1-core stores and ten load machines, with a million layers and 2,000 hosts.
