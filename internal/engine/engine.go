@@ -108,6 +108,9 @@ type Engine interface {
 	Nodes() []string
 	Shards() int
 
+	// Silent returns those nodes that have stopped, or that this one cannot reach. It may be stale too.
+	Silent() []string
+
 	// SetNodeState drains or removes a node, or puts it back, and returns the shards
 	// that it still has replicas of. A refusal wraps cluster.ErrRefused.
 	SetNodeState(ctx context.Context, url string, nodeState cluster.NodeState) ([]ids.Shard, error)

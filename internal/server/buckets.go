@@ -41,7 +41,7 @@ type bucketPeers struct {
 
 	mu     sync.Mutex
 	zones  map[string]string
-	silent map[string]bool
+	silent []string
 	viewed time.Time
 }
 
@@ -67,18 +67,20 @@ func (p *bucketPeers) IsSilent(url string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.refresh()
-	return p.silent[url]
+	return slices.Contains(p.silent, url)
 }
 
 // refresh reads the engine's view again, if that is due. The caller has locked mu.
 func (p *bucketPeers) refresh() {
-	replicated, hasView := p.router.engine.(interface{ View() cluster.View })
-	if !hasView || time.Since(p.viewed) <= viewLasts {
+	if time.Since(p.viewed) <= viewLasts {
 		return
 	}
-	p.zones, p.silent = map[string]string{}, map[string]bool{}
-	for url, node := range replicated.View().Nodes {
-		p.zones[url], p.silent[url] = node.Zone, !node.Live
+	p.silent = p.router.engine.Silent()
+	if replicated, hasView := p.router.engine.(interface{ View() cluster.View }); hasView {
+		p.zones = map[string]string{}
+		for url, node := range replicated.View().Nodes {
+			p.zones[url] = node.Zone
+		}
 	}
 	p.viewed = time.Now()
 }

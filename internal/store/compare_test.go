@@ -49,6 +49,7 @@ type comparingNode struct {
 	cluster *comparingCluster
 	name    string
 	frozen  atomic.Bool  // it does not answer as a witness
+	unheard atomic.Bool  // its heartbeats have stopped too
 	busy    atomic.Bool  // it refuses to be one
 	dropped atomic.Bool  // its connection is closed during the next call
 	delay   atomic.Int64 // how long it takes to look, as a time.Duration
@@ -75,8 +76,14 @@ func (n *comparingNode) AnswerProbe(ctx context.Context, name, probe string) (Pr
 }
 
 func (n *comparingNode) IsSilent(name string) bool {
-	_, running := n.cluster.running.Load(name)
-	return !running
+	peer, running := n.cluster.running.Load(name)
+	return !running || peer.(*comparingNode).unheard.Load()
+}
+
+// setStopped stops or continues the whole process, as SIGSTOP and SIGCONT do.
+func (n *comparingNode) setStopped(stopped bool) {
+	n.frozen.Store(stopped)
+	n.unheard.Store(stopped)
 }
 
 func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought) (bool, error) {

@@ -15,7 +15,7 @@ import (
 const (
 	// witnessLate is the longest that a witness has before others are asked as well.
 	witnessLate = 250 * time.Millisecond
-	// witnessTimeout is how long the peers have once all are asked, before a node goes on without their votes.
+	// witnessTimeout is how long the peers have once all are asked, before a node goes by the votes that it has.
 	// Each gets that time, however it has fared before, because it may just have come back.
 	witnessTimeout = 3 * time.Second
 	// lateAnswers is how long a node still listens to a witness that it has stopped waiting for.
@@ -54,7 +54,7 @@ type poll struct {
 }
 
 // confirm returns nil once enough peers have found something. If too few can look, it is enough
-// that no more of them deny it than have found it. A busy peer is at work, so the caller must try again
+// that no more of them deny it than have found it. A peer that is busy or late is at work, so the caller must try again
 // when it has time to look. A nil witnesses has no peers.
 func (w *witnesses) confirm(ctx context.Context, sought Sought) error {
 	return w.confirmAfter(ctx, sought, "")
@@ -124,19 +124,17 @@ func (p *poll) run(ctx context.Context) error {
 	p.early.Store(false) // The caller would have ended the poll by now if an object were missing.
 	deniers := append(p.deniers, p.witnesses.recentDeniers(p.awaited)...)
 	switch {
-	case p.hasEnough():
+	case p.hasEnough(), len(deniers)+p.busy+p.lateVoters(deniers) <= p.found:
+		return nil
 	case len(deniers) > p.found:
 		return fmt.Errorf("%w; it differs from %s", errUnwitnessed, strings.Join(deniers, ", "))
-	case len(deniers)+p.busy > p.found:
+	default:
 		return ErrBusy
-	case len(deniers) > 0 && len(deniers)+p.busy+p.lateVoters(deniers) > p.found:
-		return fmt.Errorf("%w; it differs from %s, and others have yet to answer", errUnwitnessed, strings.Join(deniers, ", "))
 	}
-	return nil
 }
 
-// lateVoters counts the running peers that have not answered, but for some that are counted already. A denial takes
-// longer than a find. So once there has been one, a few nodes that share a copy must not win because the rest are slow.
+// lateVoters counts the peers that are at work and have not answered, but for some that are counted already.
+// Each may be about to deny, so a few nodes that share a copy must not win because the rest are slow.
 func (p *poll) lateVoters(counted []string) (late int) {
 	for _, url := range p.awaited {
 		if !slices.Contains(counted, url) && !p.witnesses.peers.IsSilent(url) {

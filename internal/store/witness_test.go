@@ -261,7 +261,7 @@ func TestWitnesses(t *testing.T) {
 		"WithNoPeerLeftANodeGoesOn": func(t *testing.T, c *comparingCluster) {
 			nodes, addresses := c.startRedirectable()
 			a := nodes[0]
-			nodes[1].frozen.Store(true)
+			nodes[1].setStopped(true)
 			c.running.Delete("c")
 			if !a.sealsIn(c.original) {
 				t.Fatal("the node seals nothing")
@@ -277,7 +277,7 @@ func TestWitnesses(t *testing.T) {
 					t.Errorf("the %s was refused, or waited for %v of virtual time", what, waited)
 				}
 			}
-			// A peer has a vote again as soon as it answers.
+			// A peer has a vote again as soon as it answers, which may be before its next heartbeat.
 			nodes[1].frozen.Store(false)
 			addresses[0].target.Store(c.twin)
 			if a.sealsIn(c.twin) {
@@ -289,13 +289,13 @@ func TestWitnesses(t *testing.T) {
 			nodes, addresses := c.startRedirectable()
 			a := nodes[0]
 			for _, peer := range nodes[1:] {
-				peer.frozen.Store(true)
+				peer.setStopped(true)
 			}
 			if !a.sealsIn(c.original) || !a.confirmsRecord(1) {
 				t.Fatal("the frozen peers stop the node")
 			}
 			for _, peer := range nodes[1:] {
-				peer.frozen.Store(false)
+				peer.frozen.Store(false) // Its next heartbeat has yet to come, so it still counts as silent.
 				peer.delay.Store(int64(2 * time.Second))
 			}
 			addresses[0].target.Store(c.twin)
@@ -307,6 +307,35 @@ func TestWitnesses(t *testing.T) {
 			if <-sealed {
 				t.Error("a layer is sealed that is only in the copy")
 			}
+		},
+		"PeersThatRunAndAreLateAreNotOutvoted": func(t *testing.T, c *comparingCluster) {
+			nodes, addresses := c.startRedirectable()
+			a := nodes[0]
+			for _, peer := range nodes[1:] {
+				a.cutFrom.Store(peer.name, true)
+			}
+			if !a.sealsIn(c.original) {
+				t.Fatal("peers that fail at once stop the node")
+			}
+			a.cutFrom.Clear()
+			for _, peer := range nodes[1:] {
+				peer.frozen.Store(true)
+			}
+			addresses[0].target.Store(c.twin)
+			_, err := a.Verify(t.Context(), []schema.Layer{a.upload(c.twin)})
+			wantError(t, "verify", err, ErrBusy)
+			if a.confirmsRecord(1) {
+				t.Error("a record counts as written that is only in the copy")
+			}
+			addresses[0].target.Store(c.original)
+			for _, peer := range nodes[1:] {
+				peer.frozen.Store(false)
+			}
+			time.Sleep(troubleLasts + compareTimeout) // It has seen the copy, and first compares its bucket again.
+			if !a.sealsIn(c.original) {
+				t.Error("the node seals nothing once its peers answer again")
+			}
+			time.Sleep(compareTimeout)
 		},
 		"APeerKeepsItsVoteIfItsOldConnectionIsClosed": func(t *testing.T, c *comparingCluster) {
 			nodes, addresses := c.startRedirectable()
@@ -329,7 +358,7 @@ func TestWitnesses(t *testing.T) {
 			for _, peer := range nodes[1:] {
 				peer.delay.Store(int64(5 * time.Second))
 			}
-			wantError(t, "confirm before the first denial", confirm(), nil)
+			wantError(t, "confirm before the first denial", confirm(), ErrBusy)
 			for range 10 {
 				wantError(t, "confirm", confirm(), errUnwitnessed)
 			}
@@ -337,7 +366,7 @@ func TestWitnesses(t *testing.T) {
 				t.Error("the node does not compare its buckets again")
 			}
 			// A peer that has denied something, and then hangs for good, does not stop the node for good.
-			nodes[1].frozen.Store(true)
+			nodes[1].setStopped(true)
 			c.running.Delete("c")
 			time.Sleep(lateAnswers + troubleLasts)
 			wantError(t, "confirm", confirm(), nil)

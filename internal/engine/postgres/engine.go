@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -185,6 +186,14 @@ func (e *Engine) Leader(id ids.Shard) string { return e.roster.Load().leaders[id
 
 // Nodes implements engine.Engine.
 func (e *Engine) Nodes() []string { return e.roster.Load().nodes }
+
+// Silent implements engine.Engine.
+func (e *Engine) Silent() []string {
+	r, unreached := e.roster.Load(), *e.unreached.Load()
+	return slices.DeleteFunc(slices.Clone(r.nodes), func(url string) bool {
+		return slices.Contains(r.live, url) && !slices.Contains(unreached, url)
+	})
+}
 
 // Shards implements engine.Engine.
 func (e *Engine) Shards() int { return len(e.roster.Load().leaders) }

@@ -419,6 +419,16 @@ type newLeader struct {
 
 const gossipLag = 200 * time.Millisecond
 
+// Silent implements engine.Engine.
+func (e *Engine) Silent() (silent []string) {
+	for url, node := range e.View().Nodes {
+		if !node.Live {
+			silent = append(silent, url)
+		}
+	}
+	return silent
+}
+
 // Nodes implements engine.Engine.
 func (e *Engine) Nodes() []string {
 	lists := cluster.View{Members: e.peers.Members()}
