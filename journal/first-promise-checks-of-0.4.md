@@ -47,3 +47,20 @@ Captures were also tried with a takeover, a reboot, a discard, a quota and a del
 `bench life` replaces the programs `overload` and `idle`. It has the first one's check that no hold is left, and the second one's figures.
 `flood` stays. Its callers bypass the SDK, never back off, and run in a process of their own, so it would have shared no code with the cases.
 Only `storm`, `retention` and `kill` have been run, the first two at a twentieth of their size or less. The tests run every load and event.
+
+## Nineteen runs at once
+
+Seed 99 ran for 300 s in nineteen configurations, at 6354ebbc. By mistake the tests under the race detector ran beside it, and the load average reached 630 on 32 cores. Seventeen held, and nothing was lost. Two broke a promise.
+
+**`capturedisasters`: a fork's place stayed taken.** An agent was killed 5 s into an `OpenVolume` with a source, 2 s after the shard had created the sandbox and given it the place. The caller repeated the request, and got `sandbox_taken` for the generation of its own first try.
+Five minutes later the sandbox still had that writer, and no volume. So the journal's recovery never closed it. A second open that the same kill had cut short succeeded.
+
+The cause is not found. A test that kills the agent's server at eight moments of such an open passes. What was read so far:
+
+- Recovery frees no place if its repeat gets a final refusal, or if the entry was granted and is unwanted. An open that fails after its pin marks the entry so, just before it records the close.
+- The preview decides the token too. If the real try gets a final error that no record keeps, the entry ends although the preview has taken the place.
+- A new fork waits for its host's earlier places by name, but a close that is under way is counted by ID. That can give `sandbox_taken` too, though the place would then be freed.
+
+**`overload`: service took 44 s to return after a flood, where 30 are promised.** The test confines the nodes to one core, which the rest of the machine was using too. They answered `overloaded` throughout. After the run's two other floods it took 2 s.
+
+Five cases of the race tests timed out in the same minutes. Four of them waited for every shard to get a new root, and their nodes logged that they stood still.

@@ -91,3 +91,37 @@ The guess that had been wrong: a fallback that is as dear as the old design is n
 
 The chair has since been changed so that a late one multiplies no beacons. Does that end the collapse on a real network? It needs sixty witnesses and thirty buckets, but no large catalog and no high rate.
 So the smallest cluster is sixty 2-core nodes, thirty 1-core stores and ten load machines, with a million layers and 2,000 hosts.
+
+**It gave no answer, because the cluster was too small.** That cost 63 core-hours.
+
+- The first bucket's store has 4 GB on one core, and ran out of memory as sixty nodes started. It was moved to a load machine.
+- Commit b6587ef3 then served 59% of 2,000 references a second, and 42% of 8,000, by the load's own lines. The run was ended before it had judged its answers.
+- At 2,000 the stores were full: on average 27 threads waited for their 33 cores, and most of their time went to the network's tunnel. They got 30,000 HEADs of beacons a second, and a `Witness` call took 1.2 s. So this neither shows nor rules out a collapse on larger stores.
+- Release 0.3 was to be the control, and never served: another store ran out of memory as it started.
+- While idle, the nodes sent 56,000 packets a second and made 4,400 requests to the stores. Each node asks each bucket, so the stores' size depends on the number of nodes, and not only on the rate.
+
+**The collapse therefore counts as open.** The next try needs stores with four cores, as in the first run.
+
+## One quiet machine
+
+A 32-core machine that ran nothing else took three alternating runs each of 0.3 and dab88577. The store was 20 ms away. All was served and no answer was wrong, but no run held the rate, since each missed the limit for holds.
+
+```sh
+tidemark-lab bench --production --large-bucket=false --nodes N --shards N+1 --node-cores 0-11 \
+    --layers 300000 --working-set 30000 --rate 8000 --warmup 10s --duration 12s
+```
+
+| Median, and range | 0.3, 3 nodes | Now | 0.3, 7 nodes | Now | Target |
+|---|--:|--:|--:|--:|--:|
+| A hold's p99, ms | 115 (109–118) | 64 (63–67) | 183 (154–209) | 75 (75–122) | 20 |
+| An add's p99, ms | 39 (29–46) | 12 (12–13) | 167 (102–178) | 20 (18–43) | 20 |
+| A checkpoint's p50, ms | 123 (118–128) | 99 (98–100) | 226 (212–228) | 102 (100–131) | 65 |
+| Its p99 | 178 (159–185) | 131 (126–138) | 614 (428–618) | 138 (136–212) | |
+| An open's p50, ms | 57 (54–58) | 50 (49–50) | 76 (68–80) | 49 (49–68) | |
+| A fork and its open, p50, ms | 210 (199–218) | 54 (54–55) | 283 (266–293) | 59 (58–88) | 60 |
+| Reclamation's p99, s | 13.7 (13.7–15.5) | 7.5 (7.4–7.5) | 12.2 (12.1–13.2) | 7.5 (6.2–11.5) | |
+| The nodes' µs for a reference | 1,120 (1,045–1,132) | 688 (667–716) | 1,309 (1,304–1,333) | 1,156 (1,152–1,158) | 320 |
+| `GetTopology` calls for one | 0.52–0.54 | 0 | 0.81–0.85 | 0.001–0.003 | |
+
+A hold's p99 is that of opens, which wait for one write of the log. A checkpoint is four trips to the store, where the limit has two. Seven nodes cost 1.7 times the CPU of three, but they have twice the shards too.
+In the last of the new runs the machine's cores waited 72 s for their host, and that run has most of the ranges' upper ends.

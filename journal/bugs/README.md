@@ -72,7 +72,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A reboot dropped writes whose fsync had returned. | Fixed | `TestSyncedWritesCanBeSavedAfterAReboot` and `TestARebootedSandboxIsSavedWithoutItsVMAndUnderAnotherName` in `internal/agent` | An `fsync` flushes the host's disk, twice if it has new blocks. A checkpoint takes one more sync, and a VM's first flushes its disks. After a reboot, a volume with synced writes needs a checkpoint or `--discard`. | [Journal](../../journal/bugs/a-reboot-dropped-synced-writes.md) |
 | Lost data | A reboot dropped work whose checkpoint was gone. | Fixed | `TestARebootKeepsWorkWhoseCheckpointIsGone` in `internal/agent` | After a reboot, the agent reads the catalog once for each plain volume with saved work, for up to 20 s in all. A volume whose checkpoint is gone then needs a checkpoint or `--discard`. | [Journal](../../journal/bugs/a-reboot-dropped-work-whose-checkpoint-was-gone.md) |
 | Lost data | One layer vouched for others that were only in a copy of a bucket. | Fixed | `TestAnOlderUploadDoesNotVouchForACopy`, `TestOneBucketDoesNotVouchForACopyOfAnother` in `internal/store` | Above five nodes, seals share a PUT and a DELETE in each bucket. | [Journal](../../journal/bugs/one-layer-vouched-for-a-copy.md) |
-| Lost data | A minority with a copy of the bucket outvoted a denial while other witnesses were slow. | Fixed | `TestChairs` in `internal/store` | After a denial, seals wait for peers that run but are late. | [Journal](../../journal/bugs/a-minority-outvoted-slow-witnesses.md) |
+| Lost data | A minority with a copy of the bucket outvoted witnesses that were slow. | Fixed | `TestChairs` and `TestWitnesses` in `internal/store` | Seals wait for peers that run but are late. | [Journal](../../journal/bugs/a-minority-outvoted-slow-witnesses.md) |
 | Lost data | A late page of a namespace's deletion deleted a snapshot that was listed as left. | Fixed | `TestNoLatePageDeletesASnapshotThatWasListedAsLeft` in `test` | One more call for a page with a snapshot whose deletion was ever refused. | [Journal](../../journal/bugs/a-late-page-deleted-what-was-listed-as-left.md) |
 | Lost data | Newly written bytes became pointers to an ancestor's damaged chunk. | Fixed | `TestBlocksThatAreWrittenAgainDoNotRestOnADamagedCopy` in `layer`; `TestACachedCopyDoesNotVouchForTheStore` in `volume/cache` | A build downloads the chunk of each block that it leaves to an ancestor, so a push of a whole file downloads its unchanged part. A silent store delays a build by 10 s for each ancestor. Not measured. | [Journal](../../journal/bugs/new-bytes-rested-on-a-damaged-copy.md) |
 | Lost data | Nodes confirmed snapshots on a layer that a reader had found damaged. | Fixed | `TestAPushFailsOnDamageThatARestoreHasMet` in `test`; `TestASuspectIsJudgedOnlyByTheNodesOwnReads` in `internal/collector`; `TestAReadReportsWrongBytesFromTheStore` in `volume/cache` | A new field, `GetLayerRequest.suspect`. A failed read waits up to 2 s for its report, and the node reads the whole layer. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |

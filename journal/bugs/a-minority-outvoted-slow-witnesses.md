@@ -1,8 +1,8 @@
 # A minority with a copy outvoted witnesses that were slow
 
-- **Status:** partly fixed; it remains where no denial comes in time
-- **Tests:** `TestChairs/AMinorityDoesNotOutvoteOneDenialWhileTheRestAreLate` in `internal/store`
-- **Cost:** After a denial, seals and records wait for peers that run but do not answer, where they could outvote the denier before.
+- **Status:** fixed for peers that still answer heartbeats
+- **Tests:** `TestChairs/AMinorityDoesNotOutvoteOneDenialWhileTheRestAreLate` and `TestWitnesses/PeersThatRunAndAreLateAreNotOutvoted` in `internal/store`
+- **Cost:** Seals and records wait for peers that run but do not answer, if those are more than the peers that agree.
 - **Found by:** A model that tested 6c283084. It happened at e669cc45 too.
 
 ## How it showed
@@ -16,12 +16,19 @@ A log of the polls showed nine that passed on a tie, such as three finds against
 
 ## How it was fixed
 
-Once there is a denial, each peer that is late and not silent counts as a possible one (`lateVoters` in `internal/store/poll.go`).
+The first fix counted late peers as possible denials only once there had been a denial. The same rounds then confirmed 0, 0, 14 and 0, and up to 76 with more load on those cores: often no honest peer answered within 3 s at all.
+
+Now every peer that is late and not silent counts as a possible denial (`lateVoters` in `internal/store/poll.go`), and the caller tries again.
+The PostgreSQL engine had never said which peers are silent, so `Silent` is now part of every engine. The change only makes a poll refuse more, and was not modelled.
+
+A first version also passed over a peer that had lately answered with an error. The reviewer (a model) showed that this outvoted a peer that had just restarted.
+
+Three cases of `TestWitnesses` demanded that a node goes on although its peers run and do not answer, which is this loss. Two of their peers now stop their heartbeats too, as a stopped process does, and one check expects `ErrBusy`.
+The reviewer found them as strict otherwise. No test shows that seals resume once peers with a hanging store have noticed it, nor what either engine's `Silent` returns.
 
 ## What is left
 
-If no peer with the original answers within 3 s, the nodes with the copy still go on, as a node does whose peers all hang. The known issue `redirected-bucket` says so.
-With this fix the same rounds confirmed 0, 0, 14 and 0, and up to 76 with more load on those cores. That fits this cause, but no log has shown it to be the only one.
-
-Counting every late peer that runs would close it. But half of the nodes would then stop all seals if their store hung, since a peer that is starved looks like one that cannot look.
-The peer must say which it is: one whose store hangs should answer within its time that it cannot look, and silence from a running peer should then count against.
+- A starved peer that misses one heartbeat counts as silent, and can still be outvoted. The known issue `redirected-bucket` says so.
+- If the store hangs for half of the nodes, seals wait until those notice it. By the reviewer's reading that takes 9 to 11 s.
+- If half of the nodes take 3 to 4 s to look while this node's store is quick, its seals wait for as long as that lasts. So do its log's writes, if their reads hang only for the log's keys.
+  The fact that is lacking is why a peer is late. A witness should say within its time that it is still looking, or that its store is at fault.
