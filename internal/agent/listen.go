@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"os"
 	"path/filepath"
 	"strings"
@@ -46,6 +47,8 @@ func (a *agent) listen() (stop func(), err error) {
 		connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(withReasons))))
 	mux.Handle("GET /metrics", a.metricsHandler())
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	server := &http.Server{Handler: api.RequireProtocol(mux), ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // it ends only when stop is called
 	return func() {

@@ -28,6 +28,7 @@ func runLocal(args []string) {
 	nodes := f.Int("nodes", 3, "how many nodes")
 	stores := f.Int("stores", 1, "how many stores")
 	startup := f.Int64("startup-s", 8, "seconds for starting the cluster")
+	withTLS := f.Bool("tls", true, "give nodes and hosts credentials")
 	work := f.String("dir", "", "a new `folder` for data, which is deleted, and for results, which stay")
 	f.Parse(args)
 	must(0, p.check())
@@ -48,11 +49,17 @@ func runLocal(args []string) {
 		"stores": plugIn(2, *stores, p.StoreLinkMiB),
 		"hosts":  plugIn(hostsSubnet, p.Hosts, p.LinkMiB),
 	}
+	common := []string{"-key", key, "-out", out}
+	if *withTLS {
+		dir := filepath.Join(data, "certs")
+		makeCerts(dir, lists["nodes"], lists["hosts"])
+		common = append(common, "-certs", dir)
+	}
 	p.Start = int64(now()) + *startup
 	if p.Cut > 0 {
 		go cutLinks(p)
 	}
-	common := []string{"-key", key, "-out", out, "-start", fmt.Sprint(p.Start)}
+	common = append(common, "-start", fmt.Sprint(p.Start))
 	for name, addresses := range lists {
 		common = append(common, "-"+name, strings.Join(addresses, ","))
 	}

@@ -15,9 +15,11 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
-// There is no TLS, and the buckets' keys are fixed, so a run belongs on a private network.
+// The stores have no TLS, and their keys are fixed, so a run belongs on a private network.
 const (
 	storePort = "7400"
 	nodePort  = "7401"
@@ -28,11 +30,15 @@ const (
 var bucketSettings = fmt.Sprintf("bucket = \"tidemark\"\naccess_key = %q\nsecret_key = %q\n", accessKey, secretKey)
 
 // programs says which version runs, and how.
-type programs struct{ bin, agentFlags string }
+type programs struct {
+	bin, agentFlags string
+	profile         int
+}
 
 func (p *programs) addFlags(f *flag.FlagSet) {
 	f.StringVar(&p.bin, "bin", "bin", "the `folder` that has tidemark and tidemark-lab, of any version")
 	f.StringVar(&p.agentFlags, "agent-flags", "--cache-size 4GiB", "the agents' flags, in which {address} stands for the host's address")
+	f.IntVar(&p.profile, "profile-s", 0, "profile the agents of hosts 1 and 2 for so many seconds of each phase")
 }
 
 // A machine plays one role in a run: a store, a node or a host.
@@ -53,6 +59,7 @@ func runMachine(args []string) {
 	stores := f.String("stores", "", "the `addresses` of the stores' machines")
 	hosts := f.String("hosts", "", "the `addresses` of the hosts")
 	f.StringVar(&m.key, "key", "", "a throwaway master key's `file`, the same on all nodes")
+	f.StringVar(&m.Certs, "certs", "", "the `folder` that `rollout certs` has made; without it there is no TLS")
 	f.StringVar(&m.Dir, "dir", "", "an empty `folder` for data")
 	f.StringVar(&m.Out, "out", "", "the `folder` for results and logs")
 	f.Int64Var(&m.Start, "start", 0, "when the run begins, in Unix seconds; the cluster must be up by then")
@@ -67,6 +74,9 @@ func runMachine(args []string) {
 		log.Fatal("-start is too long ago")
 	}
 	m.Dir = must(filepath.Abs(m.Dir))
+	if m.Certs != "" {
+		m.Certs = must(filepath.Abs(m.Certs))
+	}
 	must(0, errors.Join(os.MkdirAll(m.Dir, 0o755), os.MkdirAll(m.Out, 0o755)))
 	err := m.play()
 	m.stop()
@@ -98,6 +108,9 @@ func (m *machine) play() error {
 	}
 	defer time.Sleep(time.Second) // for a last sample
 	if role == "host" {
+		if m.profile > 0 && (m.Host == 1 || m.Host == 2) {
+			go m.profileAgent(m.profile)
+		}
 		return runGuests(m.plan)
 	}
 	m.awaitEnd()
@@ -121,25 +134,30 @@ func (m *machine) startStore() error {
 	m.write("memory-store.json", fmt.Sprintf(`{"Delay": %d}`, time.Duration(m.DelayMS)*time.Millisecond))
 	settings := fmt.Sprintf("listen = \":%s\"\ndir = %q\n%s", storePort, m.Dir+"/objects", bucketSettings)
 	m.start("tidemark-lab", "store", "--config", m.write("store.toml", settings))
-	return await(func() error { return get(net.JoinHostPort(m.Machine, storePort), "/healthz") })
+	return await(func() error { return m.get("http://" + net.JoinHostPort(m.Machine, storePort) + "/healthz") })
 }
 
 // startNode starts a node with the product's defaults.
 func (m *machine) startNode() error {
 	for _, store := range m.Stores {
-		if err := await(func() error { return get(store, "/healthz") }); err != nil {
+		if err := await(func() error { return m.get("http://" + store + "/healthz") }); err != nil {
 			return err
 		}
 	}
 	me := net.JoinHostPort(m.Machine, nodePort)
 	key := m.write("master.key", string(must(os.ReadFile(m.key))))
-	settings := fmt.Sprintf("url = %q\nlisten = \":%s\"\ndir = %q\nmaster_key = %q\n", "http://"+me, nodePort, m.Dir+"/node", key)
-	settings += fmt.Sprintf("founders = [\"http://%s\"]\n", strings.Join(m.Nodes, `", "http://`))
+	settings := fmt.Sprintf("url = %q\nlisten = \":%s\"\ndir = %q\nmaster_key = %q\n", m.urlOf(me), nodePort, m.Dir+"/node", key)
+	settings += fmt.Sprintf("founders = [\"%s\"]\n", strings.Join(newAPI(m.plan, 0).nodes, `", "`))
+	flags := []string{"--insecure"}
+	if m.Certs != "" {
+		flags = nil
+		settings += fmt.Sprintf("credential = %q\n[access]\ngrants = false\n", credentialIn(m.Certs, certs.Node, m.Machine))
+	}
 	for _, store := range m.Stores {
 		settings += fmt.Sprintf("[[store]]\nurl = %q\n%s", "http://"+store, bucketSettings)
 	}
-	m.start("tidemark", "serve", "--config", m.write("node.toml", settings), "--insecure")
-	return await(func() error { return get(me, "/readyz") })
+	m.start("tidemark", append([]string{"serve", "--config", m.write("node.toml", settings)}, flags...)...)
+	return await(func() error { return m.get(m.urlOf(me) + "/readyz") })
 }
 
 // startAgent does not wait for the agent's registration, because the guests repeat their calls.
@@ -147,10 +165,13 @@ func (m *machine) startAgent() error {
 	must(0, os.MkdirAll(m.Dir+"/volumes", 0o755))
 	args := []string{"agent", "--host", m.Machine, "--mount", m.Dir + "/volumes", "--state", m.Dir + "/state", "--cache", m.Dir + "/cache"}
 	for _, node := range m.Nodes {
-		if err := await(func() error { return get(node, "/readyz") }); err != nil {
+		if err := await(func() error { return m.get(m.urlOf(node) + "/readyz") }); err != nil {
 			return err
 		}
-		args = append(args, "--node", "http://"+node)
+		args = append(args, "--node", m.urlOf(node))
+	}
+	if m.Certs != "" {
+		args = append(args, "--credential", credentialIn(m.Certs, certs.Host, m.Machine))
 	}
 	m.start("tidemark", append(args, strings.Fields(strings.ReplaceAll(m.agentFlags, "{address}", m.Machine))...)...)
 	return await(func() error {
@@ -194,15 +215,15 @@ func await(ready func() error) error {
 	}
 }
 
-func get(address, path string) error {
-	client := http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	answer, err := client.Get("http://" + address + path)
+func (m *machine) get(url string) error {
+	client := http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: m.schedulerTLS()}}
+	answer, err := client.Get(url)
 	if err != nil {
 		return err
 	}
 	answer.Body.Close()
 	if answer.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s%s: %s", address, path, answer.Status)
+		return fmt.Errorf("%s: %s", url, answer.Status)
 	}
 	return nil
 }

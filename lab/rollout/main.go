@@ -8,11 +8,11 @@ import (
 
 func main() {
 	modes := map[string]func([]string){
-		"local": runLocal, "machine": runMachine, "report": runReport, "linktest": runLinkTest,
+		"local": runLocal, "machine": runMachine, "report": runReport, "linktest": runLinkTest, "certs": runCerts,
 		"guest": runGuest, // which a host starts
 	}
 	if len(os.Args) < 2 || modes[os.Args[1]] == nil {
-		log.Fatal("usage: rollout local|machine|report|linktest [-h]")
+		log.Fatal("usage: rollout local|machine|report|linktest|certs [-h]")
 	}
 	modes[os.Args[1]](os.Args[2:])
 }

@@ -19,7 +19,7 @@ import (
 //	cpu.user, .system, .idle, .iowait, .steal    of the cores that the sampler may use
 //	proc.NAME                                    CPU of the processes with that program and subcommand
 //	store.sent, store.received                   what the stores' processes wrote and read
-//	agent.gets, agent.fetched, agent.peers       the agent's own counts
+//	agent.NAME                                   the agent's own counts
 //	rx.DEVICE, tx.DEVICE, busy.DEVICE            network bytes, and the time in which a disk had work
 type sample struct {
 	Machine   string             `json:"machine"`
@@ -38,6 +38,8 @@ var agentCounters = map[string]string{
 	"agent.gets":    "tidemark_agent_store_requests_total",
 	"agent.fetched": "tidemark_agent_fetched_bytes_total",
 	"agent.peers":   "tidemark_agent_peer_fetched_bytes_total",
+	"agent.served":  "tidemark_agent_peer_served_bytes_total",
+	"agent.shunned": "tidemark_agent_peer_failures_total",
 }
 
 // keepSampling writes samples of this machine until ctx ends.
