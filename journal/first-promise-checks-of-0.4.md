@@ -55,7 +55,7 @@ Seed 99 ran for 300 s in nineteen configurations, at 6354ebbc. By mistake the te
 **`capturedisasters`: a fork's place stayed taken.** An agent was killed 5 s into an `OpenVolume` with a source, 2 s after the shard had created the sandbox and given it the place. The caller repeated the request, and got `sandbox_taken` for the generation of its own first try.
 Five minutes later the sandbox still had that writer, and no volume. So the journal's recovery never closed it. A second open that the same kill had cut short succeeded.
 
-The cause is not found. A test that kills the agent's server at eight moments of such an open passes. What was read so far:
+The cause was [found later](bugs/an-open-that-died-left-its-sandbox-taken.md). A test that kills the agent's server at eight moments of such an open passes. What was read so far:
 
 - Recovery frees no place if its repeat gets a final refusal, or if the entry was granted and is unwanted. An open that fails after its pin marks the entry so, just before it records the close.
 - The preview decides the token too. If the real try gets a final error that no record keeps, the entry ends although the preview has taken the place.

@@ -31,6 +31,7 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
+| Hang | A sandbox stayed taken if its agent died during an open with a memory file. | Fixed | `TestAnOpenOfASandboxMayDieAtEveryChangeToTheDisk` in `internal/agent/volume` | None. | [Journal](../../journal/bugs/an-open-that-died-left-its-sandbox-taken.md) |
 | Lost data | The sweep at the end of the example's `drain` discarded a fenced host's synced writes. | Fixed | `TestADrainDiscardsNoWritesOfADeposedVolume` and `TestADrainKeepsTheSyncedWritesOfASandboxInTheTrash` in `internal/agent` | A drain fails until a deposed volume with unsaved writes is saved or swept. | [Journal](../../journal/bugs/the-example-scheduler-kept-and-discarded-the-wrong-volumes.md) |
 | Lost data | During an upgrade, `namespace delete` deleted checkpoints apart from their sandbox, whose undeletion then left them behind. | Fixed | `TestACheckpointStaysWithItsDeletedSandboxUnlessItWasUndeletedSince` in `internal/tenancy/removal` | None. | [Journal](../../journal/bugs/a-namespaces-deletion-took-checkpoints-from-their-sandbox.md) |
 | Lost data | A late try of a fence or release that had got `holder_alive` ended the holds of a host that was briefly cut off. | Fixed | `TestLateTriesOfARefusedFenceDoNotFenceAHostThatIsCutOff` in `internal/hosts` | After a refusal, a true fence waits 20 s from its first try. | [Journal](../../journal/bugs/a-refused-fence-took-effect-later.md) |

@@ -22,6 +22,8 @@ type adoption struct {
 	chains map[string]*chain // by the owner of their hold
 	// unknown has a channel for each volume of which no record can be read. It is closed with that volume.
 	unknown []chan struct{}
+	// opened has the places that came with the images' holds.
+	opened []client.SandboxWriter
 	// hasServed says that a volume was opened in this boot, so an earlier Manager has sorted out those of the last.
 	hasServed bool
 	// publishes is client.JournalPublishes for the Manager's journal.
@@ -56,6 +58,7 @@ func (m *Manager) adopt(journal string) error {
 		}
 	}
 	m.migrateFiles("requests", m.migrateOpening)
+	a.closeOrphanedPlaces()
 	m.tasks.start(func() { m.holds.recover(journal, a.chains, a.unknown) })
 	for _, image := range m.Images() {
 		if m.options.KeepImage == nil || !m.options.KeepImage(image.id) {
@@ -76,6 +79,19 @@ func (m *Manager) adopt(journal string) error {
 	}
 	m.holds.adoptedCounted = m.openAdopted(a.chains)
 	return nil
+}
+
+// closeOrphanedPlaces frees the places of opens that died between the image's record and the volume's. The journal
+// of holds leaves those alone, since the image has taken the hold. A place that is already free stays so.
+func (a *adoption) closeOrphanedPlaces() {
+	if len(a.unknown) > 0 {
+		return // That volume may have any of the places, and keeps all images for the next Manager.
+	}
+	for _, place := range a.opened {
+		if !a.m.isWriting(place) {
+			a.m.holds.closeSandbox(place)
+		}
+	}
 }
 
 // listVolumes returns, in order, the IDs of the volumes that the disk has or should have.
@@ -151,6 +167,9 @@ func (a *adoption) image(id uint64) error {
 	}
 	if err != nil || record.Boot != a.m.options.BootID {
 		return a.remove(imagesDir, id)
+	}
+	if record.Opened != nil {
+		a.opened = append(a.opened, *record.Opened)
 	}
 	c := a.chain(record.Chain)
 	c.Retain()

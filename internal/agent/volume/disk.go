@@ -76,6 +76,8 @@ type imageRecord struct {
 	File  string      `json:"file"`
 	Size  int64       `json:"size"`
 	Chain chainRecord `json:"chain"`
+	// Opened is the place that came with the chain's hold. The image is recorded before the volume that takes the place.
+	Opened *client.SandboxWriter `json:"opened,omitempty"`
 }
 
 // A position is a chain, and the last generation of the overlay that it includes.

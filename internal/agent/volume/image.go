@@ -119,6 +119,9 @@ func (i *Image) Release() {
 // save writes the Image's record, with the chain that holds its layers.
 func (i *Image) save(c *chain) error {
 	record := imageRecord{Boot: i.m.options.BootID, File: i.file, Size: i.size, Chain: c.record}
+	if c.pinned != nil {
+		record.Opened = c.pinned.Writer()
+	}
 	if err := i.m.disk.writeSpare(i.id, record); err != nil {
 		return err
 	}

@@ -161,12 +161,12 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 	m.holds.released.forgetEarlierBoots()
 	m.disk, err = openDisk(o.Dir, o.fault)
 	if err == nil {
+		m.holds.resumeClosing()
 		err = m.adopt(filepath.Join(o.Dir, "holds"))
 	}
 	if err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
-	m.holds.resumeClosing()
 	m.tasks.start(m.closeReturned)
 	for _, v := range m.Volumes() {
 		v.confirmPlace()

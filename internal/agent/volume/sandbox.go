@@ -27,17 +27,29 @@ func (m *Manager) OpenNewSandbox(ctx context.Context, name, sandbox string, from
 
 // openPlace makes a volume of the hold with which take has got a place.
 func (m *Manager) openPlace(ctx context.Context, name string, o OpenOptions, take func() (client.Kept, error)) (*Volume, error) {
-	var place *client.SandboxWriter
+	var taken []*chain // a salvage can make the open take a place twice
 	v, err := m.open(ctx, name, "", o, func() (*chain, error) {
 		kept, err := take()
 		if err != nil {
 			return nil, err
 		}
-		place = kept.Hold.Writer()
-		return m.holds.openHeld(ctx, (*chain).admit, kept.Owner, kept.Hold)
+		base := m.holds.pinnedChain(kept.Owner, kept.Hold)
+		taken = append(taken, base)
+		if err := base.readSizes(ctx, (*chain).admit); err != nil {
+			return nil, err
+		}
+		base.Retain()
+		return base, nil
 	})
-	if err != nil && place != nil {
-		m.holds.closeSandbox(*place)
+	if err != nil && len(taken) > 0 {
+		if place := taken[len(taken)-1].pinned.Writer(); place != nil {
+			m.holds.closeSandbox(*place)
+		}
+	}
+	for _, c := range taken {
+		c.Release() // The journal forgets the place with the hold, so the close is recorded first.
+	}
+	if err != nil && len(taken) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, releaseWait)
 		defer cancel()
 		_ = m.holds.awaitReleases(ctx) // so that the caller can try another host at once

@@ -20,11 +20,12 @@ import (
 )
 
 // A place as a sandbox's writer never expires, so it must not be forgotten. Until a volume's record has it, the
-// journal of holds does. From before that record goes until the catalog has freed it, an empty file does.
+// journal of holds does, or the record of its image. From before the volume's record goes until the catalog has freed the place, a file does.
 // After that the journal has the close, until the bucket does.
 // The file needs no sync, since a machine that reboots fences its earlier holder.
 
 // closingPrefix begins the name of such a file. The sandbox's ID, the generation and the holder follow, after dots.
+// The file contains the sandbox's name.
 const closingPrefix = "closing."
 
 const placePollInterval = 5 * time.Millisecond
@@ -87,7 +88,7 @@ func (h *holds) awaitOwnPlaces(ctx context.Context, sandbox string) error {
 	ctx, cancel := within(ctx, h.tasks.ctx)
 	defer cancel()
 	defer waits.Begin("this host to free its earlier place in a sandbox").End()
-	for h.journal.IsSettling(sandbox) || h.countClosing(sandbox, 0) > 0 {
+	for h.journal.IsSettling(sandbox) || h.isClosing(sandbox) {
 		if !clock.Sleep(ctx, placePollInterval) {
 			return fmt.Errorf("%w: this host has yet to free its earlier place in the sandbox: %w", api.Unavailable, ctx.Err())
 		}
@@ -95,16 +96,23 @@ func (h *holds) awaitOwnPlaces(ctx context.Context, sandbox string) error {
 	return nil
 }
 
-// countClosing changes and returns the number of a sandbox's places that closeSandbox is freeing.
-func (h *holds) countClosing(sandbox string, change int) int {
+// countClosing changes the number of a sandbox's places that closeSandbox is freeing. It counts
+// them by name too, since a fork knows no ID.
+func (h *holds) countClosing(place client.SandboxWriter, change int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	count := h.closing[sandbox] + change
-	h.closing[sandbox] = count
-	if count == 0 {
-		delete(h.closing, sandbox)
+	for _, sandbox := range []string{place.ID, place.Name} {
+		h.closing[sandbox] += change
+		if h.closing[sandbox] == 0 {
+			delete(h.closing, sandbox)
+		}
 	}
-	return count
+}
+
+func (h *holds) isClosing(sandbox string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return sandbox != "" && h.closing[sandbox] > 0
 }
 
 func placeOf(k client.Kept) *client.SandboxWriter {
@@ -124,12 +132,12 @@ func (h *holds) closeUnclaimed(k client.Kept) {
 // closeSandbox frees a place in the background, or leaves that to the next Manager.
 func (h *holds) closeSandbox(place client.SandboxWriter) {
 	path := filepath.Join(h.dir, closingPrefix+formatPlace(place))
-	if err := errors.Join(os.WriteFile(path, nil, 0o600), h.released.addPlace(place)); err != nil {
+	if err := errors.Join(os.WriteFile(path, []byte(place.Name), 0o600), h.released.addPlace(place)); err != nil {
 		h.log.Warn("the closing of a sandbox was not recorded, so after a restart or a salvage it may need a takeover", "sandbox", place.ID, "error", err)
 	}
-	h.countClosing(place.ID, 1)
+	h.countClosing(place, 1)
 	h.startReleasing(func(ctx context.Context) {
-		defer h.countClosing(place.ID, -1)
+		defer h.countClosing(place, -1)
 		var pause backoff.Backoff
 		wait := waits.For("a sandbox to be closed")
 		defer wait.End()
@@ -161,6 +169,8 @@ func (h *holds) resumeClosing() {
 	for _, entry := range entries {
 		rest, isClosing := strings.CutPrefix(entry.Name(), closingPrefix)
 		if place, isPlace := parsePlace(rest); isClosing && isPlace {
+			name, _ := os.ReadFile(filepath.Join(h.dir, entry.Name())) // without it, a fork of that name does not wait
+			place.Name = string(name)
 			h.closeSandbox(place)
 		}
 	}
