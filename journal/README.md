@@ -196,6 +196,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Warnings that stood in for safe defaults](safe-defaults.md)
 - [The trash](trash.md)
 - [Late requests](late-requests.md)
+- [Four losses, and which a design can end](losses-that-no-design-ends.md)
 - [A feed of events](events.md)
 - [Deleting a tenant](deleting-a-tenant.md)
 - [Copying to another repository](copying.md)

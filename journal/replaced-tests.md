@@ -547,3 +547,12 @@ A model that wrote none of [that change](the-vms-record.md) read its tests again
 | `TestTheOwnersPauseDuringACaptureIsKept` | **It is another test.** The owner now pauses through the agent. A pause at the VMM just before the agent's is still undone, and has gone from the open bugs to the assumptions. |
 
 The audit's `tryOtherDoors` took the calls for many sandboxes for an admin's. It now lists them as a user's, and tries each with hosts, strangers and another's source. A second model found that stricter, which is **model-labelled**.
+
+## Two tests of losses that became assumptions
+
+[The entry](losses-that-no-design-ends.md) has the arguments.
+
+| Test | What became of it |
+|---|---|
+| `TestATrueReportHoldsUpSavesJustAfterAFalseOne` | It was marked as failing, and asked for what `TestFalseReportsLeaveSavesMostOfTheTime` forbids. `TestNoSaveIsConfirmedAfterATrueReportThatFollowsAFalseOne` checks the time from the report's answer on, with the real readings. |
+| `TestACloneOfASilentHostsDiskFencesNobody` | Removed. It was marked as failing, and no design passes both it and the tests of a reboot's fence. |

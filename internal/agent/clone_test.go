@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/dirs"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (h host) copyFiles(original host) {
@@ -69,21 +68,4 @@ func (w *world) beatOf(host string) uint64 {
 	listing, err := w.sdk.Raw().ListHolders(w.ctx, &api.ListHoldersRequest{Host: host})
 	w.check(err)
 	return listing.Holders[0].Beat
-}
-
-func TestACloneOfASilentHostsDiskFencesNobody(t *testing.T) {
-	const card = "02:00:00:00:00:01"
-	bug := knownbug.Open(t, "clone-of-a-silent-host")
-	w := newWorld(t, 1)
-	original := w.newHost("--host", "twin")
-	original.boot(card)
-	holder := original.Status().Holder
-	original.KillAll() // its VMs could run on, from their page cache
-	clone := w.newHost("--host", "twin")
-	clone.cloneDisk(original)
-	clone.boot(card)
-	w.eventually("the clone has decided", func() bool { return w.isFenced(holder) || len(clone.Status().Problems) > 0 })
-	if w.isFenced(holder) {
-		bug.Errorf("the clone has fenced its original")
-	}
 }

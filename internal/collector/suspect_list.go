@@ -39,7 +39,15 @@ type suspect struct {
 	queue     suspectQueue
 	stage     suspectStage
 	failed    bool      // one of the node's own reads has failed too
+	denied    bool      // the store has denied it, so it stays failed until the verdict
 	heldSince time.Time // when it first held up a save, or zero
+	readings  int       // how many have reached a verdict
+}
+
+// A report names the first reading of a suspect that begins after it.
+type report struct {
+	suspect *suspect // nil if the list was full
+	reading int
 }
 
 type suspectStage uint8
@@ -61,6 +69,7 @@ type suspects struct {
 	queues [suspectQueues][]*suspect
 	added  [suspectQueues]task.Notifier // of a queue's first suspect only, so that more reports do not quicken the pace
 	// Until its respite ends, a report alone holds up no save on a layer. Otherwise false reports could stop them for good.
+	// Its reporter waits instead.
 	respiteEnds map[ids.Layer]time.Time
 }
 
@@ -71,25 +80,43 @@ func (s *suspects) newNotifier(q suspectQueue) task.Notifier {
 	return s.added[q]
 }
 
-func (s *suspects) add(layer schema.Layer) {
+func (s *suspects) add(layer schema.Layer) report {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byID == nil {
 		s.byID = map[ids.Layer]*suspect{}
 		s.respiteEnds = map[ids.Layer]time.Time{}
 	}
-	switch l := s.byID[layer.ID]; {
+	l := s.byID[layer.ID]
+	switch {
 	case l == nil && len(s.byID) < maxSuspects:
 		l = &suspect{probe: probe{layer: layer}}
 		s.byID[layer.ID] = l
 		s.any.Store(true)
 		s.join(l, answering)
 	case l == nil:
+		return report{}
 	case l.stage == beingRead:
 		l.stage = reportedAgain
 	case l.stage == judged:
 		l.stage = reported
 	}
+	if l.stage == reportedAgain {
+		return report{l, l.readings + 2}
+	}
+	return report{l, l.readings + 1}
+}
+
+// isHeeded reports whether a report has its verdict, or all saves on its layer wait for that.
+// A reading that is under way may still end in a respite, so the report must be next.
+func (s *suspects) isHeeded(r report) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := r.suspect
+	if l.readings+1 != r.reading {
+		return l.readings >= r.reading
+	}
+	return l.denied || !l.heldSince.IsZero() || !time.Now().Before(s.respiteEnds[l.layer.ID])
 }
 
 // join puts a suspect at the end of a queue that it was not in. The caller holds the lock.
@@ -152,6 +179,7 @@ func (s *suspects) endTurn(l *suspect, hasVerdict bool) (waiting int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	was, next := l.queue, answering
+	l.denied = l.denials > 0
 	switch {
 	case hasVerdict:
 		s.judge(l)
@@ -179,7 +207,7 @@ func (s *suspects) judge(l *suspect) {
 	if l.stage == reportedAgain {
 		stage = reported
 	}
-	*l = suspect{probe: probe{layer: l.layer}, queue: l.queue, stage: stage}
+	*l = suspect{probe: probe{layer: l.layer}, queue: l.queue, stage: stage, readings: l.readings + 1}
 }
 
 func (s *suspects) grantRespite(id ids.Layer, held time.Duration) {

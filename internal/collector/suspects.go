@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
@@ -25,10 +27,26 @@ func (s *Scrubber) Suspect(id ids.Layer) {
 	}
 }
 
-// Report is Suspect for a reader who relies on the answer. It returns once a later leader would know of the report too.
+// Report is Suspect for a reader who relies on the answer. It returns once a later leader would know of the report too,
+// and no save on the layer can be confirmed before the node has read it anew.
 func (s *Scrubber) Report(ctx context.Context, id ids.Layer) error {
-	s.Suspect(id)
-	return s.storeListing(ctx, arbiter.Grant, id)
+	layer, isWorthReading, err := s.lookUpSuspect(id)
+	if err != nil || !isWorthReading {
+		return err
+	}
+	r := s.suspects.add(layer)
+	if r.suspect == nil {
+		return api.Errorf(api.Unavailable, "the shard has yet to read %d other layers that were reported as damaged", maxSuspects)
+	}
+	if err := s.storeListing(ctx, arbiter.Grant, id); err != nil {
+		return err
+	}
+	for !s.suspects.isHeeded(r) {
+		if !clock.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // storeListing makes a layer's row say whether it is on the list. It looks within the decision, so the last of several has the truth.

@@ -15,7 +15,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestASuspectIsJudgedOnlyByTheNodesOwnReads(t *testing.T) {
@@ -153,23 +152,24 @@ func TestAReadingThatBeganBeforeAReportDoesNotAnswerIt(t *testing.T) {
 	})
 }
 
-func TestATrueReportHoldsUpSavesJustAfterAFalseOne(t *testing.T) {
-	bug := knownbug.Open(t, "confirmed-on-a-suspect-layer")
-	synctest.Test(t, func(t *testing.T) {
-		var list suspects
-		layer := schema.Layer{ID: ids.Layer{Serial: 1}}
-		list.add(layer)
-		if !list.holdsUpSaves(layer.ID) {
-			t.Fatal("the first report holds up no save")
-		}
-		l, _, _ := list.beginTurn(answering)
-		time.Sleep(time.Second)
-		l.intact = true
-		list.endTurn(l, true)
-
-		list.add(layer)
-		if !list.holdsUpSaves(layer.ID) {
-			bug.Errorf("a save can be confirmed before the node has read the layer again")
-		}
-	})
+func TestNoSaveIsConfirmedAfterATrueReportThatFollowsAFalseOne(t *testing.T) {
+	// The true report comes during the reading of the false one, or during the respite that follows.
+	for _, later := range []time.Duration{time.Second / 2, 5 * time.Second} {
+		withSuspectTasks(t, func(t *testing.T, s *Scrubber, r *slowReader, layers []schema.Layer) {
+			id := layers[1].ID
+			must(t, s.Report(t.Context(), id))
+			if !s.HoldsUpSaves(id) {
+				t.Fatal("the first report holds up no save")
+			}
+			time.Sleep(later)
+			r.damaged.Store(true)
+			must(t, s.Report(t.Context(), id))
+			for s.HoldsUpSaves(id) {
+				time.Sleep(10 * time.Millisecond)
+			}
+			if !recovery.Damaged(s.Arbiter.Committed().View, id) {
+				t.Errorf("a save can be confirmed after a true report that came %v after a false one", later)
+			}
+		})
+	}
 }

@@ -36,7 +36,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | During an upgrade, `namespace delete` deleted checkpoints apart from their sandbox, whose undeletion then left them behind. | Fixed | `TestACheckpointStaysWithItsDeletedSandboxUnlessItWasUndeletedSince` in `internal/tenancy/removal` | None. | [Journal](../../journal/bugs/a-namespaces-deletion-took-checkpoints-from-their-sandbox.md) |
 | Lost data | A late try of a fence or release that had got `holder_alive` ended the holds of a host that was briefly cut off. | Fixed | `TestLateTriesOfARefusedFenceDoNotFenceAHostThatIsCutOff` in `internal/hosts` | After a refusal, a true fence waits 20 s from its first try. | [Journal](../../journal/bugs/a-refused-fence-took-effect-later.md) |
 | Lost data | A late try of a refused fence takes effect after a change of leader, or beside another that comes 20 s apart. | Fixed | `TestARefusedFenceStaysRefusedAfterAFailover` in `internal/hosts` | After a refusal, a fence needs a token. | [Journal](../../journal/bugs/a-refused-fence-took-effect-later.md) |
-| Lost data | A report of damage holds up no save after a change of leader, while its shard is silent, or just after a false report of that layer. | Fixed in part | `TestAReportOfDamageOutlivesItsLeader` in `test`; for what is left, `TestATrueReportHoldsUpSavesJustAfterAFalseOne` in `internal/collector` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
+| Lost data | A report of damage holds up no save after a change of leader, while its shard is silent, or just after a false report of that layer. | Fixed, but for [a silent shard](../losses-that-no-design-ends.md) | `TestAReportOfDamageOutlivesItsLeader` in `test`; `TestNoSaveIsConfirmedAfterATrueReportThatFollowsAFalseOne` in `internal/collector` | A report may wait for a reading. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | A snapshot was confirmed on a damaged layer in the seconds after a reader had reported it. | Fixed | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` and `TestASaveOnAnotherShardWaitsForTheVerdictOnAReport` in `test`; `TestAHangingSuspectHoldsUpOnlyItsOwnSaves` in `internal/collector` | Saves on a reported layer wait until a node has read it whole. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Slight | While a role's keys are not replaced, new URLs last for minutes, and `status` is well. | Open | `TestKeysThatAreReplacedLateAreReported` in `internal/store/s3` |  | [Journal](../../journal/bugs/keys-that-are-replaced-late.md) |
 | Slight | A checkpoint that was once named, and was just undeleted, outlives its sandbox's purge by up to an hour. | Fixed | `TestAnEarlierUndeletionSparesNoCheckpointOfAPurgedSandbox` in `internal/catalog/sandbox` | None. | [Journal](../../journal/bugs/an-undeleted-checkpoint-outlives-a-purge.md) |
@@ -57,7 +57,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | After a salvage and a reboot, it still discarded the synced writes of a sandbox with no checkpoint. Its `sweep` and `run` also failed for good beside harmless volumes, and `drain` left synced writes behind. | Fixed | `TestASweepKeepsTheSyncedWritesOfAForgottenSandboxAfterAReboot`, `TestASweepClosesAVolumeThatARebootEmptiedDuringACheckpoint`, `TestADeposedVolumeWhoseCheckpointWasPrunedHoldsUpNoSandbox` and `TestADrainLeavesNoSyncedWritesBehind` in `internal/agent` | The recovered volume of a purged sandbox with no checkpoint must be closed by hand. | [Journal](../../journal/bugs/the-example-scheduler-kept-and-discarded-the-wrong-volumes.md) |
 | Lost data | Its `sweep` discards the writes of a forgotten sandbox with no checkpoint, if the agent has not yet noticed the salvage. | Fixed | `TestASweepKeepsAForgottenSandboxBeforeItsAgentHasNoticed` in `internal/agent` |  | [Journal](../../journal/bugs/the-example-scheduler-cannot-tell-a-deletion-from-a-salvage.md) |
 | Lost data | A tool that read a VM's state hid its Firecracker, whose drive was then not synced. | Fixed | `TestAToolThatReadsAVMsStateDoesNotHideItsFirecracker` in `internal/agent` | None. | [Journal](../../journal/bugs/a-tool-hid-a-running-firecracker.md) |
-| Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
+| Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | [Assumed away](../losses-that-no-design-ends.md) | None |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Lost data | After a file was removed on a full state disk, a reboot made all of its volume's synced writes unusable. | Fixed | `TestACutThatTheLogHasNoRoomForLosesNoFlushedWrite` in `internal/agent/overlay` | Another sync and a flush, only on a full disk. | [Journal](../../journal/bugs/a-removal-on-a-full-disk-cost-all-synced-writes.md) |
 | Lost data | A node that was resumed from its memory lost an open volume's layers. | Fixed in part | `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit`, `TestAResumedNodeWhoseClockWasMovedForwardVouchesForNoCommit` and `TestAResumedNodeWhoseClockShowsNoGapVouchesForNoCommit` in `internal/engine/raft` | A node whose monotonic clock stands still for a second, as in a paused VM, or whose process does for a minute, passes the start gate again. If a majority does, deletion waits for a roll call. Under `wait_for_store = "never"`, a shard with a dead replica then stops. | [Journal](../../journal/bugs/a-node-was-resumed-from-its-memory.md) |

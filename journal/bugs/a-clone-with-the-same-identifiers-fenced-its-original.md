@@ -1,7 +1,7 @@
 # A clone with the same identifiers fenced its original
 
 - **Status:** fixed, except for a copy that cannot be told from a reboot
-- **Tests:** `TestACloneWithTheSameIdentifiersFencesNoSilentOriginal` in `internal/agent`, `TestTheNumberOfTheLastHeartbeatOutlastsAFailover` in `internal/hosts`. `TestACloneOfASilentHostsDiskFencesNobody` is expected to fail.
+- **Tests:** `TestACloneWithTheSameIdentifiersFencesNoSilentOriginal` in `internal/agent`, `TestTheNumberOfTheLastHeartbeatOutlastsAFailover` in `internal/hosts`. What is left is now [an assumption](../losses-that-no-design-ends.md).
 - **Cost:** An agent syncs eight bytes before each heartbeat. Shard 0 writes each agent's row every ten minutes. A state directory that was copied into place needs a fence by hand.
 - **Found by:** A model that tested cb26539d.
 

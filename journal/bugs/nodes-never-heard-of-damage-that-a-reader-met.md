@@ -58,3 +58,5 @@ Another tester (a model) found that `sandbox create` and `sandbox fork` did not 
 
 A report now has a row until its layer has been read, and a new leader loads those before it serves. That ends the second of these cases. A report costs one more commit, which waits for no bucket, so a recovery from the bucket alone can still lose it.
 The other cases remain. The silent shard and the respite are choices between this loss and saves that one dead shard, or one false reporter, could stop.
+
+[A later change](../losses-that-no-design-ends.md) has the reporter wait during a respite, and refuses a report that finds the list full.

@@ -6,6 +6,8 @@ type suspect struct {
 	damaged bool
 	// told says that a reader has been answered after reporting the damage.
 	told bool
+	// reportWaits says that such a reader has yet to be answered.
+	reportWaits bool
 
 	// These are in the leader's memory. A layer that is listed has a row too.
 	listed, reportedAgain, inRespite bool
@@ -47,10 +49,13 @@ func suspectNext(s suspect, emit step[suspect]) {
 	unlist := func(n *suspect) { n.listed, n.reportedAgain, n.reading = false, false, notReading }
 	take("damage", true, false, func(n *suspect) { n.damaged = true })
 	take("report", true, false, func(n *suspect) {
-		n.told = s.damaged
+		n.reportWaits = s.damaged
 		n.listed = s.listed || !s.finding
 		n.reportedAgain = s.reading != notReading && !is("earlierReadingAnswers")
 	})
+	isNext := !s.reportedAgain || is("answersDuringAReading")
+	isHeeded := s.finding || isNext && s.holdsUpSaves() || is("answersInARespite")
+	take("answerReport", s.reportWaits && isHeeded, true, func(n *suspect) { n.told, n.reportWaits = true, false })
 	take("read", s.listed && s.reading == notReading, true, func(n *suspect) {
 		n.reading = readsIntact
 		if s.damaged {
@@ -60,7 +65,7 @@ func suspectNext(s suspect, emit step[suspect]) {
 	take("clear", s.reading == readsIntact, true, func(n *suspect) {
 		unlist(n)
 		n.listed = s.reportedAgain
-		n.inRespite = is("respite")
+		n.inRespite = true
 	})
 	take("commitFinding", s.reading == readsDamaged, true, func(n *suspect) { n.finding = true })
 	take("unlist", s.reading == readsDamaged && (s.finding || is("unlistsBeforeCommit")), true, unlist)
@@ -68,6 +73,7 @@ func suspectNext(s suspect, emit step[suspect]) {
 	take("failOver", true, false, func(n *suspect) {
 		unlist(n)
 		n.listed = s.listed && !is("leaderForgets")
+		n.inRespite, n.reportWaits = false, false
 		n.question, n.afterReport, n.fears = notAsked, false, false
 	})
 

@@ -14,8 +14,8 @@ func TestSuspects(t *testing.T) {
 		"earlierReadingAnswers": confirmedOnDamage,
 		"silenceClears":         confirmedOnDamage,
 		"leaderForgets":         confirmedOnDamage,
-		// The product has this gap, and the known issues list it.
-		"respite": confirmedOnDamage,
+		"answersInARespite":     confirmedOnDamage,
+		"answersDuringAReading": confirmedOnDamage,
 	} {
 		variant = changed
 		got := explore(suspect{}, suspectNext, suspectClean)

@@ -1,0 +1,40 @@
+# Four losses, and which a design can end
+
+## The problem
+
+Four open losses had outlived several fixes. Each was to be ended by design, or shown to have no fix before it became an assumption. Two are now assumptions, and two stay open because a fix exists.
+
+## A snapshot on damage: the gap is closed, and the rest is assumed
+
+After a false report, a layer has a respite in which reports hold up no save. A true report in that time was answered at once, and a save could follow it.
+Somebody must wait for the node's reading, and it need not be the saves. **The reporter now waits:** a report is answered once saves wait for a reading that begins after it, or that reading has ended. A false reporter then delays only itself.
+
+The model `suspect` has the respite in its true variant now (270 states). It also showed that a report must wait during any earlier reading, which may end in a respite (`answersDuringAReading`). A report that finds the list full gets `unavailable`.
+It costs a failed read up to the 2 s for which it already waited. After those the reader gets its error, with its report stored and unanswered.
+
+| Option | Why it lost |
+|---|---|
+| A respite for each reporter | Many hosts behind one bad proxy would each earn their own, and could stop a template's saves for good. One reporter's true report after its false one would still pass. |
+| No respite | Any reader of a template could stop its forks' saves. |
+
+The rest has no fix. Take two runs that are alike until a node's last read of a chain, whatever it reads. In one, the store then damages a layer. The save gets the same answer in both.
+So the guarantees assume that the store keeps what it has confirmed, and reports only shorten the time in which damage goes unnoticed. They still do not reach a save while the layer's shard is down, since one dead shard would otherwise stop saves on all. A new sandbox does not wait for another shard's suspects, though its saves do.
+
+## A clone of a silent host: assumed
+
+[Its entry](bugs/a-clone-with-the-same-identifiers-fenced-its-original.md#what-is-left) shows that the agent and the nodes see the same bytes after a reboot and after such a copy. A reboot must free its holds, so the copy does too. Two more ideas fail on the same two histories.
+
+| Idea | Why it fails |
+|---|---|
+| Ask the cloud for an instance's ID | Where that differs, the firmware's UUID normally does too, and that is checked already. |
+| Release only the holds that the disk's journal names, and fence nobody | The original's VMs use just those holds. |
+
+## The host's `sync`: open
+
+The kernel's flag `FUSE_HAS_SYNCFS` is the fix, and this machine's kernel does not offer it. It was not built blind, since it also makes each `sync` of the host wait for a stopped agent.
+A file that the agent keeps dirty would show it each `sync`, through the writeback. That was not built: current kernels are not known to wait for a FUSE mount's writeback there, so it could only narrow the window.
+
+## A node that is resumed with no gap: open
+
+[The nodes cannot tell](bugs/a-node-was-resumed-from-its-memory.md#why-the-nodes-cannot-close-the-rest), but a roll call after every failover would end the loss. So it is no assumption that must stay. Its price is that one dead agent stops deletion after any change of leader.
+Answering early only once every replica has the commit was considered too. It would put each pin behind the bucket whenever one node is down, and two resumed nodes would still lose a hold.
