@@ -2082,9 +2082,9 @@ type PinRequest struct {
 	//	*PinRequest_NewSandbox
 	Target   isPinRequest_Target `protobuf_oneof:"target"`
 	TakeOver uint64              `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"` // the generation of the sandbox's present writer, to depose it
-	// For a copy of an open that is sent beside it, under the same token. Either may be the one that takes the place. This one is
-	// answered before the bucket has that, with only the chain, its URLs and its key, so that reading can begin. It promises nothing.
-	Preview     bool   `protobuf:"varint,41,opt,name=preview,proto3" json:"preview,omitempty"`
+	// For an open with a ticket. Its hold is then granted as early as a pin's, and `opened` is provisional until ConfirmSandbox
+	// succeeds. If that fails, or `opened` is missing, repeat the open without this. Release the first hold unless you get it again.
+	EarlyHold   bool   `protobuf:"varint,41,opt,name=early_hold,json=earlyHold,proto3" json:"early_hold,omitempty"`
 	SandboxName string `protobuf:"bytes,105,opt,name=sandbox_name,json=sandboxName,proto3" json:"sandbox_name,omitempty"` // if set, the sandbox is not found unless it has this name
 	Receipt     []byte `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"`                            // in the repeat of an open, that of its first reply; it restores the open if the shard has lost it
 	Presign     bool   `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"`                             // asks for URLs and a renewal too; a retry with the same token may change it
@@ -2218,9 +2218,9 @@ func (x *PinRequest) GetTakeOver() uint64 {
 	return 0
 }
 
-func (x *PinRequest) GetPreview() bool {
+func (x *PinRequest) GetEarlyHold() bool {
 	if x != nil {
-		return x.Preview
+		return x.EarlyHold
 	}
 	return false
 }
@@ -4128,7 +4128,7 @@ type OpenedSandbox struct {
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Sequence   uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Head       string                 `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"` // as in Sandbox
-	// Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended says this.
+	// Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended says this, or the answer to `early_hold`.
 	Provisional   bool        `protobuf:"varint,160,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	Receipt       []byte      `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`       // always empty
 	Settlement    *Settlement `protobuf:"bytes,162,opt,name=settlement,proto3" json:"settlement,omitempty"` // of the place; only with a ticket
@@ -6011,7 +6011,7 @@ const file_repository_proto_rawDesc = "" +
 	"NewSandbox\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x15\n" +
-	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\"\xfb\x05\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\"\x80\x06\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -6021,8 +6021,9 @@ const file_repository_proto_rawDesc = "" +
 	"\asandbox\x18= \x01(\tH\x00R\asandbox\x12:\n" +
 	"\vnew_sandbox\x18( \x01(\v2\x17.tidemark.v1.NewSandboxH\x00R\n" +
 	"newSandbox\x12\x1b\n" +
-	"\ttake_over\x18> \x01(\x04R\btakeOver\x12\x18\n" +
-	"\apreview\x18) \x01(\bR\apreview\x12!\n" +
+	"\ttake_over\x18> \x01(\x04R\btakeOver\x12\x1d\n" +
+	"\n" +
+	"early_hold\x18) \x01(\bR\tearlyHold\x12!\n" +
 	"\fsandbox_name\x18i \x01(\tR\vsandboxName\x12\x19\n" +
 	"\areceipt\x18\xa0\x01 \x01(\fR\areceipt\x12\x18\n" +
 	"\apresign\x18\x05 \x01(\bR\apresign\x12\x1b\n" +

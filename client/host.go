@@ -25,8 +25,8 @@ type Host struct {
 	merge bool
 	// beside is set by Beside.
 	beside string
-	// usePreview is set by Previewing.
-	usePreview func(*Preview)
+	// useEarlyHold is set by HoldingEarly.
+	useEarlyHold func(*EarlyHold)
 }
 
 // ID returns the holder's ID.
@@ -73,8 +73,8 @@ func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
 	req.PackUrls = true
 	n := h.note(req.Token)
 	send := h.c.ledgerOf(n).pinOrCancel
-	if h.usePreview != nil && req.Opens() {
-		send = h.withPreview(send)
+	if h.useEarlyHold != nil && req.Opens() {
+		send = h.c.ledgerOf(n).earlyAtFirst(h.useEarlyHold)
 	}
 	resp, err := grant(ctx, h.c, n, send, req)
 	if err != nil {

@@ -31,6 +31,8 @@ type answer struct {
 	Progress []*api.Progress `json:"progress,omitempty"` // without it, only a call can settle the answer
 	// Successor is the hold that has replaced a lost AddLayers. It is settled, and is kept only until its release.
 	Successor string `json:"successor,omitempty"`
+	// AwaitsPlace is set for the early hold of an open. If that is restored, it is kept until the open has its final answer.
+	AwaitsPlace bool `json:"awaits_place,omitempty"`
 
 	holder uint32
 	since  time.Time
@@ -135,7 +137,7 @@ type grantRequest interface {
 type sender[Resp any] func(ticket []byte, durable bool) (Resp, error)
 
 func (l *ledger) pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	return requestGrant(ctx, l, req, func(ticket []byte, durable bool) (*api.PinResponse, error) {
+	resp, err := requestGrant(ctx, l, req, func(ticket []byte, durable bool) (*api.PinResponse, error) {
 		if ticket == nil && !durable {
 			return l.c.rpc.Pin(ctx, req)
 		}
@@ -145,6 +147,12 @@ func (l *ledger) pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse
 		sent.ChecksReceipts = ticket != nil
 		return l.c.rpc.Pin(ctx, sent)
 	})
+	if decided := err == nil || isFinal(err); decided && req.Opens() {
+		if err := l.endEarlyHold(ctx, req.Token, resp.GetHold().GetId()); err != nil {
+			return nil, err
+		}
+	}
+	return resp, err
 }
 
 func (l *ledger) addLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
@@ -309,7 +317,7 @@ func (l *ledger) settled(a *answer, successor string) {
 	defer l.mu.Unlock()
 	current := l.answers[a.key()]
 	switch {
-	case current == nil, current.Hold != a.Hold, current.Released != a.Released, current.Successor != "":
+	case current == nil, current.Hold != a.Hold, current.Released != a.Released, current.Successor != "", current.AwaitsPlace:
 	case successor == "":
 		l.forget(a.key())
 	default:

@@ -556,3 +556,14 @@ The audit's `tryOtherDoors` took the calls for many sandboxes for an admin's. It
 |---|---|
 | `TestATrueReportHoldsUpSavesJustAfterAFalseOne` | It was marked as failing, and asked for what `TestFalseReportsLeaveSavesMostOfTheTime` forbids. `TestNoSaveIsConfirmedAfterATrueReportThatFollowsAFalseOne` checks the time from the report's answer on, with the real readings. |
 | `TestACloneOfASilentHostsDiskFencesNobody` | Removed. It was marked as failing, and no design passes both it and the tests of a reboot's fence. |
+
+## The early hold of an open
+
+[It replaced the preview](early-holds.md).
+
+| Test | What became of it |
+|---|---|
+| `TestAPreviewComesBeforeThePlaceAndShowsNone` | It went with the preview. `TestAnEarlyHoldComesBeforeThePlaceAndOutlastsItsLoss` takes its place. |
+| The simulation's previews, in `Sandboxes` | They went too. `LostOpens` has early holds, whose chains the oracle guards. |
+| The simulation's check that no hold's ID is issued twice | It knew a restored hold by its token. It now also accepts the one token that `OfEarlyHold` derives from that. |
+| The promise check's previews | They ask for an early hold with no ticket. Their answers now count as their tokens' outcomes, which is stricter. |

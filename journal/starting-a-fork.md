@@ -57,6 +57,8 @@ The source is read once, which also gives all forks the same head. A repeat find
 
 ## Reading while the place is shipped
 
+[An early hold](early-holds.md) has since replaced the preview.
+
 An agent waited for its open, and only then fetched the chain's indexes: two trips to the store in a row.
 
 | Option | |

@@ -32,6 +32,7 @@ type LinkPin struct {
 type NeedLink struct {
 	LinkPin
 	EarlyHold uint64 // as in schema.Layer; it is 0 unless the link is already live
+	Firm      bool   // the pin must not be early, whoever the caller is
 }
 
 func (n NeedLink) Error() string { return fmt.Sprintf("the link to %v waits for its pin", n.Parent) }

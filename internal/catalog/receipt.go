@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -106,21 +107,35 @@ func (tx *Tx) bar(id ids.Hold) {
 }
 
 // Restore brings back a lost pin under its old ID, and does nothing if the hold is not lost or has ended.
-// It does so even if the snapshot has been deleted, since the hold came first (B11).
-func (tx *Tx) Restore(r schema.Receipt) {
+// It does so even if the snapshot has been deleted, since the hold came first (B11). The error may be NeedLink.
+func (tx *Tx) Restore(r schema.Receipt) error {
 	h := r.Hold
-	if r.Added > 0 || !restorable(&tx.View, tx.State, h.ID) {
-		return
+	if r.Added > 0 || !restorable(&tx.View, tx.State, h.ID) || tx.HasHold(h.ID) {
+		return nil
 	}
-	if _, err := tx.SealedLayer(h.Layer); err != nil || tx.HasHold(h.ID) {
-		return
+	if h.IsOnLink() { // The link may be lost too. Its hold then keeps the parent until this doubt has ended (L4).
+		link, err := tx.firmLink(ids.TokenAt(tx.LatestTime(), tx.Shard, 0), h.Linked, tx.LinkAnswer)
+		if errors.Is(err, schema.LayerCondemned) { // Only an accepted loss can have taken it.
+			tx.bar(h.ID)
+			return nil
+		}
+		if _, refused := errors.AsType[schema.Refusal](err); refused {
+			return fmt.Errorf("the hold's link cannot be made again yet: %v", err)
+		}
+		if err != nil {
+			return err
+		}
+		h.Layer = link.ID
+	} else if _, err := tx.SealedLayer(h.Layer); err != nil {
+		return nil
 	}
-	tx.PutToken(tx.reclaimToken(h), recordOf(r))
+	tx.PutToken(tx.reclaimToken(h), recordOf(schema.Receipt{Hold: h}))
 	tx.PutHoldRow(h)
 	tx.markHeld(&h)
 	tx.State.Counts.Holds++
 	tx.State.Shipping.Restored = tx.State.NextSerial()
 	tx.State.Shipping.Hold = tx.State.NextSerial()
+	return nil
 }
 
 func recordOf(r schema.Receipt) schema.TokenRecord {

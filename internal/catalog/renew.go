@@ -67,10 +67,20 @@ func (tx *Tx) SealedHold(id ids.Hold, layer ids.Layer) (schema.Hold, error) {
 }
 
 // ShowHold is SealedHold for a caller that may want to know whether the hold is shipped, or to wait for that.
+// The error may be NeedLink.
 func (tx *Tx) ShowHold(id ids.Hold, layer ids.Layer, caller Caller) (schema.Hold, error) {
 	h, err := tx.SealedHold(id, layer)
 	if err != nil || h.Released {
 		return h, err
+	}
+	if h.IsOnLink() && caller.Durable { // An interim hold is settled only once its link is firm too.
+		link, _ := tx.HeldRow(h)
+		if err := tx.requireFirm(link); errors.Is(err, schema.LayerCondemned) {
+			tx.Release(id)
+			return schema.Hold{ID: id, Released: true}, nil
+		} else if err != nil {
+			return h, err
+		}
 	}
 	tx.restOnHold(&h, caller)
 	if !tx.State.Shipped(h.Stamp) {

@@ -23,13 +23,10 @@ func (tx *Tx) KeepBase(box *schema.Sandbox, request ids.Token, answer LinkAnswer
 	if box.Base.Layer.Shard == tx.Shard {
 		row, err = tx.SealedLayer(box.Base.Layer)
 	} else {
-		row, err = tx.AttachLink(request, box.Base.Layer, answer)
+		row, err = tx.firmLink(request, box.Base.Layer, answer)
 	}
 	if err != nil {
 		return err
-	}
-	if row.Tentative() { // No seal follows, which would make it firm (L2).
-		return repeatPin(row)
 	}
 	if err := tx.requireWhole(row.ID); err != nil {
 		return err
@@ -78,16 +75,6 @@ func (tx *Tx) HoldLinkedBase(req Request, base schema.Base) (schema.TokenRecord,
 // OpenedHold returns the hold that HoldForOpen has granted, as it is now.
 func (tx *Tx) OpenedHold(req Request, rec schema.TokenRecord) (schema.Hold, error) {
 	return tx.holdOf(req, rec, nil)
-}
-
-// PreviewHold is OpenedHold for an answer that shows only the hold's chain. It rests on that chain, and not on the hold.
-func (tx *Tx) PreviewHold(rec schema.TokenRecord) schema.Hold {
-	h, found := tx.Hold(ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial})
-	h.Released = !found
-	if found {
-		tx.ShowsOnly(tx.stampUnder(h))
-	}
-	return h
 }
 
 // IsFromFuture reports whether DecideOnce would find a token too far ahead to be run.

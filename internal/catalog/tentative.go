@@ -83,10 +83,22 @@ func (tx *Tx) requireFirmLink(open []schema.Layer) error {
 	if len(open) == 0 {
 		return nil
 	}
-	link := tx.linkUnder(open[0])
+	return tx.requireFirm(tx.linkUnder(open[0]))
+}
+
+func (tx *Tx) requireFirm(link schema.Layer) error {
 	err := tx.confirmLink(&link, ids.Token{}, tx.LinkAnswer)
 	if err == nil && link.Tentative() {
 		return repeatPin(link)
 	}
 	return err
+}
+
+// firmLink is AttachLink for a reference that no seal follows, which would make the link firm (L2).
+func (tx *Tx) firmLink(request ids.Token, parent ids.Layer, answer LinkAnswer) (schema.Layer, error) {
+	link, err := tx.AttachLink(request, parent, answer)
+	if err == nil && link.Tentative() {
+		err = repeatPin(link)
+	}
+	return link, err
 }

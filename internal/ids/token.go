@@ -58,6 +58,9 @@ func (t Token) Part(name string) Token {
 	return tokenAt(callerVersion, t.UnixMilli(), Shard(be.Uint16(sum[:])%MaxShards), be.Uint64(sum[2:])>>2)
 }
 
+// OfEarlyHold returns the token under which the hold of an open is restored, if the open itself is lost.
+func (t Token) OfEarlyHold() Token { return t.Part("early hold") }
+
 // NamedShard returns the shard that was given to For, if any was.
 func (t Token) NamedShard() (shard Shard, named bool) {
 	return t.Shard(), uuid.UUID(t).Version() == shardVersion && t[8]&callerBit != 0

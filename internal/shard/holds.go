@@ -39,9 +39,6 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 	pin.Snapshot = optional(f, "snapshot", req.GetSnapshot(), ids.ParseSnapshot)
 	pin.Layer = optional(f, "layer", req.GetLayer(), ids.ParseLayer)
 	pin.Request = f.request(req.Token, req.Holder)
-	if req.Preview {
-		f.reject("preview", "it is only for the open of a sandbox; with a ticket, a pin is as quick")
-	}
 	if f.err != nil {
 		return f.err
 	}

@@ -202,10 +202,7 @@ func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added
 	if _, err := s.settle(reply.Hold, receipt, req); err != nil {
 		return nil, err
 	}
-	if settlement, link := reply.Hold.Settlement, added.EarlyLink; settlement != nil && link != nil {
-		parent := &api.Progress{Shard: uint32(added.Layers[0].Parent.Shard), Group: link.Group, Awaits: link.EarlyHold}
-		settlement.Progress = append(settlement.Progress, parent)
-	}
+	awaitLink(reply.Hold, added.Layers[0].Parent, added.EarlyLink)
 	// Once its grant has lapsed, a retry is answered with no URLs, and a renewal of them is refused.
 	lapsed := s.Grants.CheckWriting(reply.Hold.Terms)
 	onlySettles := req.Durable && !req.Presign

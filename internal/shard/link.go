@@ -105,7 +105,7 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, caller cat
 	answer := catalog.LinkAnswer{Token: pin.Token}
 	pinned, err := s.Peers.PinForLink(ctx, &api.PinForLinkRequest{
 		Token: pin.Token.String(), Layer: pin.Parent.String(), ForChild: pin.EarlyHold == 0, EarlyHold: pin.EarlyHold,
-		MayBeEarly: !caller.Durable, HasTicket: caller.HasTicket,
+		MayBeEarly: !caller.Durable && !pin.Firm, HasTicket: caller.HasTicket,
 	})
 	switch api.ReasonOf(err) {
 	case "":

@@ -70,9 +70,11 @@ func (s *Shard) showHold(ctx context.Context, id ids.Hold, layer ids.Layer, req 
 	if err != nil {
 		return schema.Hold{}, err
 	}
-	return decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) {
+	return linking(ctx, s, firm, early(func(tx *catalog.Tx) (schema.Hold, error) {
 		if receipt != nil {
-			tx.Restore(*receipt)
+			if err := tx.Restore(*receipt); err != nil {
+				return schema.Hold{}, err
+			}
 		}
 		hold, err := tx.ShowHold(id, layer, caller)
 		confirmEnd(tx, hold, caller)

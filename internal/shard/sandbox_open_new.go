@@ -20,12 +20,13 @@ func (s *Shard) OpenNewSandbox(ctx context.Context, placed *api.OpenNewSandboxRe
 	if err != nil {
 		return nil, err
 	}
-	if req.Preview {
-		return s.previewReply(ctx, req, opened.Hold)
-	}
 	reply, err := s.pinReply(ctx, req, opened.Hold, nil)
 	if err != nil {
 		return nil, err
+	}
+	if opened.EarlyLink != nil {
+		awaitLink(reply.Hold, opened.Hold.Linked, opened.EarlyLink)
+		return reply, nil
 	}
 	reply.Opened = s.openedReply(req, opened)
 	reply.Opened.Anchors = placed.Anchors
@@ -53,8 +54,12 @@ func (s *Shard) decideOpenNew(ctx context.Context, req *api.PinRequest, anchors 
 		creation.Source, creation.Denied = s.askForSource(ctx, req.GetNewSandbox().Source, creation.IsFork(), mayRead)
 		noteGoneSource(&creation, source)
 	}
-	return linking(ctx, s, firm, func(tx *catalog.Tx) (sandbox.Opened, error) {
-		return sandbox.OpenNew(tx, creation, req.Preview, tx.LinkAnswer)
+	earlyHold, linksFor := s.mayHoldEarly(req), firm
+	if earlyHold {
+		linksFor = creation.Caller
+	}
+	return linking(ctx, s, linksFor, func(tx *catalog.Tx) (sandbox.Opened, error) {
+		return sandbox.OpenNew(tx, creation, earlyHold, tx.LinkAnswer)
 	})
 }
 

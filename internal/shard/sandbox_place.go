@@ -30,11 +30,13 @@ func parsePlace(req placeRequest) (sandbox.Place, error) {
 	return place, f.err
 }
 
-// openedReply describes an open, which is shipped. The repeat of one that has lost its place is
-// called provisional, so that its caller asks ConfirmSandbox.
+// openedReply describes an open. It calls the place provisional, so that its caller asks ConfirmSandbox, if the open
+// is a repeat that has lost its place, or if only its hold is answered early.
 func (s *Shard) openedReply(req *api.PinRequest, opened sandbox.Opened) *api.OpenedSandbox {
+	mayBeLost := req.EarlyHold && opened.Generation >= s.Owner.ShippedBelow()
 	reply := &api.OpenedSandbox{
-		Id: ids.Sandbox{Shard: s.ID, Serial: opened.Sandbox}.String(), Generation: opened.Generation, Sequence: opened.Sequence, Head: opened.Head.String(), Provisional: opened.Ended,
+		Id: ids.Sandbox{Shard: s.ID, Serial: opened.Sandbox}.String(), Generation: opened.Generation, Sequence: opened.Sequence,
+		Head: opened.Head.String(), Provisional: opened.Ended || mayBeLost,
 	}
 	if opened.Name.Own != "" {
 		reply.Name = opened.Name.String()

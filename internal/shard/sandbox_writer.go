@@ -21,10 +21,10 @@ import (
 func (s *Shard) parseOpen(req *api.PinRequest) (_ sandbox.OpenRequest, err error) {
 	f := newForm("open")
 	open := sandbox.OpenRequest{
-		Change:   sandbox.Change{Sandbox: field(f, "sandbox", req.GetSandbox(), ids.ParseSandbox)},
-		TakeOver: f.number(req.GetTakeOver()),
-		Name:     optional(f, "sandbox_name", req.GetSandboxName(), ids.ParseSandboxName),
-		Preview:  req.GetPreview(),
+		Change:    sandbox.Change{Sandbox: field(f, "sandbox", req.GetSandbox(), ids.ParseSandbox)},
+		TakeOver:  f.number(req.GetTakeOver()),
+		Name:      optional(f, "sandbox_name", req.GetSandboxName(), ids.ParseSandboxName),
+		EarlyHold: s.mayHoldEarly(req),
 	}
 	open.Request = f.request(req.GetToken(), req.GetHolder())
 	open.SameMachine = s.sameMachineAs(open.Holder, req.GetGrant())
@@ -33,6 +33,11 @@ func (s *Shard) parseOpen(req *api.PinRequest) (_ sandbox.OpenRequest, err error
 	}
 	open.Caller, err = s.callerOf(open.Holder.Number, req)
 	return open, err
+}
+
+// mayHoldEarly is false in an outage. An open that waits is then undone, but one that does not would keep a place that nobody can confirm.
+func (s *Shard) mayHoldEarly(req *api.PinRequest) bool {
+	return req.GetEarlyHold() && s.Owner.Outage() == nil
 }
 
 // An openCall makes a holder the writer of a sandbox, and pins its head.
@@ -78,24 +83,12 @@ func (c *openCall) Reply(ctx context.Context, decided error) (proto.Message, err
 	if decided != nil {
 		return nil, decided
 	}
-	if c.req.Preview && !c.opened.BaseIsElsewhere {
-		return c.s.previewReply(ctx, c.req, c.opened.Hold)
-	}
 	reply, err := c.holdReply(ctx)
 	if err != nil {
 		return nil, err
 	}
 	reply.Opened = c.s.openedReply(c.req, c.opened)
 	return reply, nil
-}
-
-// previewReply has the chain of an open's hold, and nothing on which its caller could rely: no ID, no proof and no place.
-func (s *Shard) previewReply(ctx context.Context, req *api.PinRequest, hold schema.Hold) (*api.PinResponse, error) {
-	whole, err := s.pinReply(ctx, req, hold, nil)
-	if err != nil {
-		return nil, err
-	}
-	return &api.PinResponse{Chain: whole.Chain, PackedChain: whole.PackedChain, PackedUrls: whole.PackedUrls, EncryptionKey: whole.EncryptionKey}, nil
 }
 
 // holdReply describes the open's hold, which another shard may have to grant first.

@@ -97,28 +97,40 @@ func TestAnOpenNeedsOnlyItsOwnShard(t *testing.T) {
 	}
 }
 
-func TestAPreviewComesBeforeThePlaceAndShowsNone(t *testing.T) {
+func TestAnEarlyHoldComesBeforeThePlaceAndOutlastsItsLoss(t *testing.T) {
 	p, ctx := newPair(t), t.Context()
 	box, own := p.sandbox(), p.shards[1]
+	loseOpen := p.remember(1)
 	open := p.opening(box, p.holder)
-	preview := proto.CloneOf(open)
-	preview.Preview = true
-	await := own.Owner.Await
+	open.Ticket = p.ticket()
+	asked := proto.CloneOf(open)
+	asked.EarlyHold = true
 	own.Owner.Await = func(context.Context, <-chan struct{}) error { return errNoRecord }
-	for range 2 {
-		got := must(own.Pin(ctx, preview))
-		if len(got.Chain) != 1 || got.Chain[0].Id != box.BaseLayer || len(got.EncryptionKey) == 0 || got.Hold != nil || got.Opened != nil {
-			t.Errorf("the preview is %v", got)
-		}
-		if got, err := own.Pin(ctx, open); err == nil {
-			t.Errorf("the bucket lacks the place, and the open got %v", got)
-		}
+	early := must(own.Pin(ctx, asked))
+	if early.Chain[0].Id != box.BaseLayer || len(early.EncryptionKey) == 0 || !early.Opened.Provisional {
+		t.Errorf("the early answer is %v", early)
 	}
-	own.Owner.Await = await
-	hold := must(own.Pin(ctx, open)).Hold
-	must(own.Release(ctx, &api.ReleaseRequest{Hold: hold.Id}))
-	if late := must(own.Pin(ctx, preview)); proto.Size(late) > 0 {
-		t.Errorf("after the release, the preview is %v", late)
+	place := &api.ConfirmSandboxRequest{Sandbox: box.Id, Generation: early.Opened.Generation, Holder: p.holder}
+	if _, err := own.ConfirmSandbox(ctx, place); !errors.Is(err, errNoRecord) {
+		t.Errorf("the bucket lacks the place, and confirming it gave %v", err)
+	}
+	asked.Ticket = nil
+	if got, err := own.Pin(ctx, asked); err == nil {
+		t.Errorf("a caller with no ticket got %v", got)
+	}
+
+	loseOpen()
+	own = p.shards[1]
+	own.Keys = ring
+	restored := must(own.GetHold(ctx, &api.GetHoldRequest{Hold: early.Hold.Id, Receipt: early.Hold.Settlement.Receipt, Durable: true}))
+	if restored.Hold.Released || restored.Hold.Layer != box.BaseLayer {
+		t.Errorf("the receipt gave %v", restored)
+	}
+	if _, err := own.ConfirmSandbox(ctx, place); !errors.Is(err, schema.SandboxTaken) {
+		t.Errorf("confirming the lost place gave %v", err)
+	}
+	if again := must(own.Pin(ctx, open)); again.Hold.Id == early.Hold.Id || again.Opened.Provisional {
+		t.Errorf("the repeat of the lost open got %v", again)
 	}
 }
 

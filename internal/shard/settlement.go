@@ -93,7 +93,7 @@ func (s *Shard) signReceipt(r schema.Receipt) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return signer.Receipt(r), nil
+	return signer.Receipt(r.WithoutPlace()), nil
 }
 
 // settlement says whether the bucket has the decision with this stamp.
@@ -114,6 +114,13 @@ func (s *Shard) settle(reply *api.Hold, r schema.Receipt, req settleable) (recei
 		reply.Settlement.Receipt = receipt
 	}
 	return receipt, err
+}
+
+// awaitLink adds to a hold's settlement what its tentative link awaits on the parent's shard (L1). The answer is nil if there is no such link.
+func awaitLink(reply *api.Hold, parent ids.Layer, link *catalog.LinkAnswer) {
+	if settlement := reply.Settlement; settlement != nil && link != nil {
+		settlement.Progress = append(settlement.Progress, &api.Progress{Shard: uint32(parent.Shard), Group: link.Group, Awaits: link.EarlyHold})
+	}
 }
 
 // ConfirmGroup names the shard's group once that has shown that it still owns the head (G19).

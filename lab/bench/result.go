@@ -138,7 +138,7 @@ func (r Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "  publish     p50 %.1f ms, p99 %.1f ms\n", r.PublishP50, r.PublishP99)
 	if r.Sandboxes > 0 {
 		fmt.Fprintf(w, "  fork        p50 %.1f ms, p99 %.1f ms; with its open %.1f and %.1f ms; %.0f/s\n", r.ForkP50, r.ForkP99, r.StartP50, r.StartP99, r.Forks)
-		fmt.Fprintf(w, "  open        p50 %.1f ms, p99 %.1f ms; %.0f/s\n", r.OpenP50, r.OpenP99, r.Opens)
+		fmt.Fprintf(w, "  open        p50 %.1f ms, p99 %.1f ms; its hold %.1f and %.1f ms; %.0f/s\n", r.OpenP50, r.OpenP99, r.OpenHoldP50, r.OpenHoldP99, r.Opens)
 		fmt.Fprintf(w, "  checkpoint  p50 %.1f ms, p99 %.1f ms; %.0f/s\n", r.CheckpointP50, r.CheckpointP99, r.Checkpoints)
 	}
 	fmt.Fprintf(w, "  reclaim     p50 %.1f s, p99 %.1f s; %d of %d never went\n", r.ReclaimP50, r.ReclaimP99, r.NeverReclaimed, r.ReclaimSamples)

@@ -180,6 +180,7 @@ func printRequests(w io.Writer, v score.Verdict, echo, store float64) {
 	row("Its upload", v.UploadP50, v.UploadP99, 0, 1)
 	row("Its last call", v.SealP50, v.SealP99, 1, 1)
 	row("A fork", v.ForkP50, v.ForkP99, 1, 1)
+	row("An open, until its hold is granted", v.OpenHoldP50, v.OpenHoldP99, 1, 0)
 	row("An open, until its place is promised", v.OpenP50, v.OpenP99, 1, 1)
 	row("A fork and its open", v.StartP50, v.StartP99, 1, 1)
 	fmt.Fprintln(w)

@@ -68,18 +68,18 @@ class Fork:
             run.note("ForkedAndOpened")
         else:
             self.request = {**request, "sandbox": user.call("CreateSandbox", {"token": token(), **creation})["sandbox"]["id"]}
-        previewing = run.spawn(self.preview) if run.upgraded() and random.random() < 0.3 else None
+        asking_early = run.spawn(self.ask_for_early_hold) if run.upgraded() and random.random() < 0.3 else None
         self.pinned = user.call("Pin", self.request)
-        if previewing:
-            previewing.join()
+        if asking_early:
+            asking_early.join()
         self.id, self.generation = self.pinned["opened"]["id"], self.pinned["opened"]["generation"]
         self.sequence = 0
         expect(user, "the chain of a fork", self.name, source.chain, chain_of(self.pinned["chain"]))
 
-    def preview(self) -> None:
-        """It promises nothing, but may not show other layers."""
-        if shown := user.once("Pin", {**self.request, "preview": True}).get("chain"):
-            expect(user, "the preview of an open", self.name, self.chain, chain_of(shown))
+    def ask_for_early_hold(self) -> None:
+        """With no ticket this is one more try of the open, and must get the same answer."""
+        if shown := user.once("Pin", {**self.request, "earlyHold": True}).get("chain"):
+            expect(user, "the early hold of an open", self.name, self.chain, chain_of(shown))
 
     def read(self) -> None:
         """Reads through new URLs, which the hold's shard gives only while it has the hold."""

@@ -96,7 +96,7 @@ def wrong_answers(of: Mapping[str, list[Event]]) -> Iterator[str]:
     answers: dict[str, Event] = {}
     for method in ("Pin", "AddLayers", "Publish", "CreateSandbox"):
         for e in of.get("Sandbox." + method, []):
-            if e.get("err") not in ("unavailable", "no_reason", "token_expired") and not e["req"].get("preview"):
+            if e.get("err") not in ("unavailable", "no_reason", "token_expired"):
                 first = answers.setdefault(e["req"]["token"], e)
                 if outcome(first) != outcome(e):
                     yield f"[a token of {method} has two answers] {e['req']['token']} got {outcome(first)}, and {outcome(e)}: {e}"

@@ -213,7 +213,7 @@ func (r *ownershipChecker) holdWritten(c *shardHistory, was, is *schema.View, id
 	case !stood && !stands: // It was granted or restored, and released, in this one commit.
 		r.grants[id] = append(r.grants[id], c.ledger.commit)
 	case stood == stands:
-	case stands && r.tokens[id] == hold.Token: // A receipt has restored it.
+	case stands && (r.tokens[id] == hold.Token || r.tokens[id].OfEarlyHold() == hold.Token): // A receipt has restored it.
 		r.grants[id] = append(r.grants[id], c.ledger.commit)
 	case stands:
 		r.issue(c, was, id.String())

@@ -9,12 +9,13 @@ import (
 // A sandboxChecker checks that each sandbox has one writer and never goes back in time. Like the oracle, it knows only
 // what clients asked and were told. It makes the oracle guard the layers of each checkpoint, base and open.
 type sandboxChecker struct {
-	w       *world
-	anchors uint32
-	names   []ids.SandboxName
-	calls   []*tokenCall
-	boxes   []*boxHistory
-	tenures []*tenure
+	w          *world
+	anchors    uint32
+	names      []ids.SandboxName
+	calls      []*tokenCall
+	boxes      []*boxHistory
+	tenures    []*tenure
+	earlyOpens []*earlyOpen
 	// snapshots has the checkpoints whose snapshots are known, by their IDs.
 	snapshots map[string]*boxCheckpoint
 }

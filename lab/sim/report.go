@@ -83,6 +83,10 @@ const (
 	pinRestored         path = "a receipt restored a pin"
 	addedAgain          path = "a receipt added layers again"
 	addedAgainUnderLink path = "it did so under a link"
+	heldEarlyOnLink     path = "an open's hold on a link was early"
+	heldOnTentativeLink path = "an open had an interim hold"
+	earlyOpenLost       path = "an open was lost after its hold was answered"
+	earlyHoldRestored   path = "a receipt restored such a hold"
 	gapsVoided          path = "a shard sent its gaps to another"
 
 	claimObjected      path = "a leader objected to a claim"

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -96,11 +94,6 @@ func (w *world) open(o *opening) clientCall {
 	req := &api.PinRequest{Holder: o.holder.name, Target: &api.PinRequest_Sandbox{Sandbox: o.box.id}, TakeOver: o.takeOver}
 	return w.underToken(shardOf(o.box.id), &req.Token, fmt.Sprintf("an open of %s over %d", o.box.id, o.takeOver), func(n *node, arrived moment) (string, error) {
 		asked := moment(w.step)
-		if w.chance(0.3) { // The open may be decided by its preview, whose answer counts for nothing.
-			preview := proto.CloneOf(req)
-			preview.Preview = true
-			_, _ = n.Pin(context.Background(), preview)
-		}
 		reply, err := n.Pin(context.Background(), req)
 		if err != nil {
 			return "", err

@@ -10,7 +10,7 @@ import (
 
 // LostOpens have hosts with tickets open, save and close a sandbox, while its shards lose what they have not shipped.
 // sandbox_tenures.go has their calls, and what each answer must be.
-var LostOpens = Family{script: (*world).lostOpens}
+var LostOpens = Family{(*world).lostOpens, []path{heldEarlyOnLink, heldOnTentativeLink, earlyOpenLost, earlyHoldRestored}}
 
 func (w *world) lostOpens() {
 	w.chooseEngine(1)
@@ -33,6 +33,7 @@ func (w *world) lostOpens() {
 		w.work()
 	}
 	w.keepOneCluster()
+	w.endEarlyOpens()
 	w.endTenures()
 	w.removeSandboxes()
 	w.fenceUnknownHolds()
@@ -58,6 +59,9 @@ func (w *world) loseOpens() {
 	contend := func() {
 		for range w.rand.IntN(3) {
 			w.client(w.upTo(maxSlow), w.serveTenure)
+		}
+		for range w.rand.IntN(3) {
+			w.client(w.upTo(maxSlow), w.serveEarlyOpen)
 		}
 	}
 	for range 1 + w.rand.IntN(2) {
@@ -146,5 +150,5 @@ func (w *world) settleTenures(h *holder) bool {
 			}
 		}
 	}
-	return true
+	return w.settleEarlyOpens(h)
 }

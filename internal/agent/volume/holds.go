@@ -41,8 +41,6 @@ type holds struct {
 	rescue   task.Notifier // wakes Manager.rescueImages
 	unheld   task.Notifier // wakes Manager.keepChainsHeld
 
-	lastSource atomic.Pointer[string] // of the last sandbox that an open has created
-
 	// adoptedCounted is closed once the adopted chains' indexes are in the cache's pool, or are late.
 	adoptedCounted <-chan struct{}
 

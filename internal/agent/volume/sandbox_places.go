@@ -42,7 +42,7 @@ func (h *holds) openSandbox(ctx context.Context, sandbox string, takeOver uint64
 			err = h.awaitOwnPlaces(ctx, id)
 		}
 		if err == nil {
-			kept.Hold, err = host.Previewing(h.readAhead).OpenSandbox(ctx, sandbox, takeOver)
+			kept.Hold, err = host.HoldingEarly(h.readAhead).OpenSandbox(ctx, sandbox, takeOver)
 		}
 		return kept, err
 	})
@@ -54,7 +54,7 @@ func (h *holds) openNewSandbox(ctx context.Context, name string, from client.San
 		granted, _ := host.Grant()
 		err = h.awaitOwnPlaces(ctx, cmp.Or(granted.NewSandbox, name))
 		if err == nil {
-			kept.Hold, err = h.previewingFork(host, cmp.Or(granted.Source, from.Source)).OpenNewSandbox(ctx, name, from)
+			kept.Hold, err = host.HoldingEarly(h.readAhead).OpenNewSandbox(ctx, name, from)
 		}
 		return kept, err
 	})

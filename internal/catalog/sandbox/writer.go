@@ -16,6 +16,8 @@ type Opened struct {
 	Name  ids.SandboxName // zero if nothing is left of the sandbox
 	Hold  schema.Hold
 	Ended bool // this answers a repeat, and the open no longer has the place
+	// EarlyLink is set if the open is undecided, and Hold is its interim hold. It is the answer to the pin of that hold's link.
+	EarlyLink *catalog.LinkAnswer
 
 	// BaseIsElsewhere is set for the repeat of an open that was recorded as a forward, as they were up to format 12.
 	// Hold then has only what a receipt needs. The caller must get the hold with PinBase, on the shard of Layer.
@@ -32,8 +34,8 @@ type OpenRequest struct {
 	TakeOver uint64
 	// Name, if set, is the one that the caller takes the sandbox to have.
 	Name ids.SandboxName
-	// Preview says that the caller will be told only the chain, so the answer need not wait for the place (S5).
-	Preview bool
+	// EarlyHold says that the caller will confirm the place by itself, so the answer need not wait for that (S5).
+	EarlyHold bool
 }
 
 // Open makes the request's holder the writer under a new generation, and pins the head.
@@ -77,9 +79,6 @@ func openedBy(tx *catalog.Tx, req OpenRequest, rec schema.TokenRecord) (_ Opened
 	if rec.Opening.Generation == 0 {
 		return Opened{}, schema.TokenMismatch
 	}
-	if req.Preview && rec.Outcome == schema.OutcomeHeld {
-		return Opened{Hold: tx.PreviewHold(rec)}, nil
-	}
 	box, _ := tx.Sandbox(rec.Opening.Sandbox)
 	tx.RestsOn(rec.Opening.Generation) // That covers the sequence which the answer shows too (S3).
 	opened := Opened{Opening: rec.Opening, Name: box.Name}
@@ -95,6 +94,9 @@ func openedBy(tx *catalog.Tx, req OpenRequest, rec schema.TokenRecord) (_ Opened
 		return opened, nil
 	}
 	opened.Hold, err = tx.OpenedHold(req.Request, rec)
+	if err == nil && req.EarlyHold && !opened.Ended {
+		tx.ShowHoldEarly(opened.Hold, req.Caller)
+	}
 	return opened, err
 }
 

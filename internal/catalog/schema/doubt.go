@@ -64,6 +64,16 @@ type Receipt struct {
 	Namespace string
 }
 
+// WithoutPlace returns the receipt as its holder gets it. That of an open restores only the hold, and under a token of its
+// own. So a lost place stays lost, and the open's token is free to be decided again (S5).
+func (r Receipt) WithoutPlace() Receipt {
+	if r.Hold.Opening.Generation != 0 {
+		r.Hold.Token = r.Hold.Token.OfEarlyHold()
+		r.Hold.Opening = Opening{}
+	}
+	return r
+}
+
 func (r *Receipt) fields(c *codec) {
 	number(c, &r.Hold.ID.Shard)
 	number(c, &r.Hold.ID.Holder)

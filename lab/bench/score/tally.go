@@ -62,6 +62,7 @@ const (
 	Checkpoint // as Publish
 	Upload     // a checkpoint's
 	Seal       // a checkpoint's last call, which seals and publishes it
+	OpenHold   // as Open, until its hold is granted
 
 	timers
 )

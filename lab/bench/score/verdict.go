@@ -70,6 +70,8 @@ type SandboxTimes struct {
 	Opens         float64 `json:"sandbox_opens_per_s,omitempty"`
 	ForkP50       float64 `json:"fork_p50_ms,omitempty"`
 	ForkP99       float64 `json:"fork_p99_ms,omitempty"`
+	OpenHoldP50   float64 `json:"open_hold_p50_ms,omitempty"`
+	OpenHoldP99   float64 `json:"open_hold_p99_ms,omitempty"`
 	OpenP50       float64 `json:"open_p50_ms,omitempty"`
 	OpenP99       float64 `json:"open_p99_ms,omitempty"`
 	StartP50      float64 `json:"fork_and_open_p50_ms,omitempty"`
@@ -87,6 +89,7 @@ func (t *Tally) sandboxTimes(seconds float64) SandboxTimes {
 	return SandboxTimes{
 		Forks: round(float64(t.Counts[Forks]) / seconds), Opens: round(float64(t.Counts[Opens]) / seconds),
 		ForkP50: times[Fork].Millis(0.5), ForkP99: times[Fork].Millis(0.99),
+		OpenHoldP50: times[OpenHold].Millis(0.5), OpenHoldP99: times[OpenHold].Millis(0.99),
 		OpenP50: times[Open].Millis(0.5), OpenP99: times[Open].Millis(0.99),
 		StartP50: times[Start].Millis(0.5), StartP99: times[Start].Millis(0.99),
 		CheckpointP50: times[Checkpoint].Millis(0.5), CheckpointP99: times[Checkpoint].Millis(0.99),

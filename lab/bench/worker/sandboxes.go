@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/lab/bench/forest"
@@ -72,9 +76,9 @@ func (w *worker) fork(ctx context.Context, s *sandbox) error {
 }
 
 // forkAndOpen does both in one call.
-func (w *worker) forkAndOpen(ctx context.Context, s *sandbox) (hold *client.Hold, _ error) {
+func (w *worker) forkAndOpen(ctx context.Context, s *sandbox, host *client.Host) (hold *client.Hold, _ error) {
 	err := w.forkWith(s, func(name, template string) (_ string, err error) {
-		hold, err = w.scheduler.openNew(ctx, s.host.Host, name, template)
+		hold, err = w.scheduler.openNew(ctx, host, name, template)
 		if err != nil {
 			return "", err
 		}
@@ -160,17 +164,24 @@ func (w *worker) openSandbox(ctx context.Context, intended, due time.Time, s *sa
 	w.log.count(intended, score.Requests)
 	var hold *client.Hold
 	var err error
+	var early *client.EarlyHold
+	var held time.Duration
+	host := s.host.HoldingEarly(func(e *client.EarlyHold) { early, held = e, time.Since(due) })
 	if s.id == "" {
-		hold, err = w.forkAndOpen(ctx, s)
+		hold, err = w.forkAndOpen(ctx, s, host)
 	} else {
-		hold, err = w.scheduler.open(ctx, s.host.Host, s.id)
+		hold, err = w.scheduler.open(ctx, host, s.id)
 	}
-	// The hold comes in the answer that promises the place.
-	took := tookSince(due, err == nil)
-	w.log.time(intended, score.Pin, took)
-	w.log.time(intended, score.Open, took)
+	placed := tookSince(due, err == nil)
+	// An early hold counts only if it has kept the very chain that the open has returned, which is checked below.
+	if err != nil || early == nil || !sameChain(early, hold) {
+		held = placed
+	}
+	w.log.time(intended, score.Pin, held)
+	w.log.time(intended, score.OpenHold, held)
+	w.log.time(intended, score.Open, placed)
 	if shard, ok := ids.ShardOf(s.id); ok {
-		w.log.pinned(intended, shard, took)
+		w.log.pinned(intended, shard, held)
 	}
 	if err != nil {
 		w.failed(intended, "open of "+s.id, err)
@@ -186,6 +197,11 @@ func (w *worker) openSandbox(ctx context.Context, intended, due time.Time, s *sa
 	s.writer = *hold.Writer()
 	w.sandboxes.open <- s
 	return true
+}
+
+func sameChain(early *client.EarlyHold, final *client.Hold) bool {
+	sameLayers := slices.EqualFunc(early.Chain(), final.Chain(), func(a, b *api.Layer) bool { return a == b || proto.Equal(a, b) })
+	return sameLayers && bytes.Equal(early.EncryptionKey(), final.EncryptionKey())
 }
 
 // checkWriter compares the answer to an open with what the writer before it has left.

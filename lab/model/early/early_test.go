@@ -12,7 +12,7 @@ import (
 )
 
 // Only these models are checked, unless LARGE is set. The others take seconds each, and have up to 5 million states.
-var small = []string{"twice", "tickets", "linked", "stamp", "forkOnce", "rollCall", "refusal", "serial"}
+var small = []string{"twice", "tickets", "linked", "stamp", "forkOnce", "rollCall", "refusal", "serial", "open"}
 
 var models = map[string]func() model.Result{
 	"slowWrites":      tailShape{starts: 1, slow: true, stops: true, fences: true}.check,
@@ -46,6 +46,7 @@ var models = map[string]func() model.Result{
 	"forkOnce":        forkShape{failovers: 1, groups: 1, oneCall: true}.check,
 	"refusal":         checkRefusal,
 	"serial":          checkSerial,
+	"open":            checkOpen,
 }
 
 // Each case breaks one rule, or none, and requires what follows from that.
@@ -135,6 +136,12 @@ var cases = []struct{ model, variant, want string }{
 	{"forkOnce", "", ""},
 	{"forkOnce", "pinsUnreferencedLayer", "lost hold"},
 	{"forkOnce", "condemnsBeforeTheDropCommits", "lost hold"},
+	{"open", "", ""},
+	{"open", "noReceipt", "held layer condemned"},
+	{"open", "lostLinkIsVoidedAtOnce", "held layer condemned"},
+	{"open", "placeIsNotConfirmed", "a lost place is relied on"},
+	{"open", "receiptHasTheOpensToken", "a lost place is relied on"},
+	{"open", "restoredHoldIsForgotten", "leak"},
 	{"refusal", "", ""},
 	{"refusal", "expiryWaitsForWatermark", "a token has two outcomes"},
 	{"refusal", "forwardedRefusalIsEarly", "a token has two outcomes"},

@@ -1336,7 +1336,7 @@ export interface OpenedSandbox {
   sequence: bigint;
   /** as in Sandbox */
   head: string;
-  /** Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended says this. */
+  /** Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended says this, or the answer to `early_hold`. */
   provisional: boolean;
   /** always empty */
   receipt: Uint8Array;
@@ -1391,9 +1391,9 @@ export interface PinRequest {
   newSandbox?: NewSandbox;
   /** the generation of the sandbox's present writer, to depose it */
   takeOver: bigint;
-  /** For a copy of an open that is sent beside it, under the same token. Either may be the one that takes the place. This one is
-   * answered before the bucket has that, with only the chain, its URLs and its key, so that reading can begin. It promises nothing. */
-  preview: boolean;
+  /** For an open with a ticket. Its hold is then granted as early as a pin's, and `opened` is provisional until ConfirmSandbox
+   * succeeds. If that fails, or `opened` is missing, repeat the open without this. Release the first hold unless you get it again. */
+  earlyHold: boolean;
   /** if set, the sandbox is not found unless it has this name */
   sandboxName: string;
   /** in the repeat of an open, that of its first reply; it restores the open if the shard has lost it */

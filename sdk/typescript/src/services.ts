@@ -1068,7 +1068,7 @@ const schema: Schema = {
     sandbox: { type: "string", shape: "optional" },
     newSandbox: { type: "NewSandbox", shape: "optional" },
     takeOver: { type: "bigint" },
-    preview: { type: "boolean" },
+    earlyHold: { type: "boolean" },
     sandboxName: { type: "string" },
     receipt: { type: "Uint8Array" },
     presign: { type: "boolean" },

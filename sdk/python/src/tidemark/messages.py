@@ -1435,7 +1435,7 @@ class OpenedSandbox:
     head: str = ""
     """as in Sandbox"""
     provisional: bool = False
-    """Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended says this."""
+    """Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended says this, or the answer to `early_hold`."""
     receipt: builtins.bytes = b""
     """always empty"""
     settlement: Settlement | None = None
@@ -1492,9 +1492,9 @@ class PinRequest:
     """As CreateSandbox and then `sandbox`, with one write to the bucket for both. If the open is refused, the sandbox may exist."""
     take_over: int = 0
     """the generation of the sandbox's present writer, to depose it"""
-    preview: bool = False
-    """For a copy of an open that is sent beside it, under the same token. Either may be the one that takes the place. This one is
-    answered before the bucket has that, with only the chain, its URLs and its key, so that reading can begin. It promises nothing."""
+    early_hold: bool = False
+    """For an open with a ticket. Its hold is then granted as early as a pin's, and `opened` is provisional until ConfirmSandbox
+    succeeds. If that fails, or `opened` is missing, repeat the open without this. Release the first hold unless you get it again."""
     sandbox_name: str = ""
     """if set, the sandbox is not found unless it has this name"""
     receipt: builtins.bytes = b""
