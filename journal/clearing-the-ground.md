@@ -60,7 +60,7 @@ A model that wrote none of these changes read each against its original. Its ver
 | The simulation, the audit and the torture | Stricter, since each has lost an excuse. No simulated schedule has the stored flag for others any more. Only unit tests and the tests that start on 0.3 do. |
 | `TestResumesByNameNeedNoWriteToTheBucket` | **Weaker.** Its child was no longer on another shard, so no link was tentative. That is restored. |
 | `TestAFleetOutlastsAnOutageOfTheBucket`, the promise check's `outage`, and the tests of adds after a failover | They no longer demand new references in an outage, which only the setting promised. The promise check's list says so now. |
-| `TestARestartWaitsForEveryVoterIfCallersWithNoTicketAreAnsweredEarly` | Its rule stays for upgraded shards. `TestARestartBesideADeadNodeWaitsAndSaysWhatToDo` shows the wait, but no test shows any more that the dead node's holds come back with it. |
+| `TestARestartWaitsForEveryVoterIfCallersWithNoTicketAreAnsweredEarly` | Its rule stays for upgraded shards. `TestARestartBesideADeadNodeWaitsAndSaysWhatToDo` shows the wait, but no test showed any more that the dead node's holds come back with it. [One does again.](replaced-tests.md#every-test-that-has-lost-its-name-since-03) |
 
 Two scripts of old bugs needed the setting. `TestAPlainResumeVouchesForNoLostPin` and `TestAWaitingResumeVouchesForNoPinThatIsLostLater` take their steps, with the upgrade at the last crash.
 They also show that the layer goes once an operator has vouched. A third script wanted `AddLayers` after a failover in an outage, and has gone with that promise.

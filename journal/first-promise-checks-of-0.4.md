@@ -38,6 +38,8 @@ One needed a mixed cluster, and has gone. Three need Firecracker, and were not r
 | Once late peers count against a poll that has met a denial | 0, 0, 14, 0 |
 | The same, with nine more nodes on those cores | 76, 1, 20 |
 
+After the fix for late witnesses, six rounds each confirmed 0 of 150. That shows little, since some rounds were 0 before it too.
+
 A poll still passes if no honest peer answers in time, which the open bug `redirected-bucket` now says. Nobody has shown that this is the only cause left.
 
 Captures were also tried with a takeover, a reboot, a discard, a quota and a deleted snapshot. So were `--from` with a name that had been used since, and shared merges with two namespaces. No answer was wrong.
@@ -50,7 +52,7 @@ Only `storm`, `retention` and `kill` have been run, the first two at a twentieth
 
 ## Nineteen runs at once
 
-Seed 99 ran for 300 s in nineteen configurations, at 6354ebbc. By mistake the tests under the race detector ran beside it, and the load average reached 630 on 32 cores. Seventeen held, and nothing was lost. Two broke a promise.
+Seed 99 ran for 300 s in nineteen configurations, at 6354ebbc. The tests under the race detector ran beside it by mistake, and the load average reached 630 on 32 cores. This entry first blamed that overlap, but the next run reached 525 alone. Seventeen held, and nothing was lost. Two broke a promise.
 
 **`capturedisasters`: a fork's place stayed taken.** An agent was killed 5 s into an `OpenVolume` with a source, 2 s after the shard had created the sandbox and given it the place. The caller repeated the request, and got `sandbox_taken` for the generation of its own first try.
 Five minutes later the sandbox still had that writer, and no volume. So the journal's recovery never closed it. A second open that the same kill had cut short succeeded.
@@ -64,3 +66,23 @@ The cause was [found later](bugs/an-open-that-died-left-its-sandbox-taken.md). A
 **`overload`: service took 44 s to return after a flood, where 30 are promised.** The test confines the nodes to one core, which the rest of the machine was using too. They answered `overloaded` throughout. After the run's two other floods it took 2 s.
 
 Five cases of the race tests timed out in the same minutes. Four of them waited for every shard to get a new root, and their nodes logged that they stood still.
+
+The flood and those five tests passed later, with nothing done about them. Starved cores are the likely cause, but nobody has shown that.
+
+## Twenty-one runs at once
+
+Seed 99 then ran alone on be214747, for 300 s in 21 configurations. Twenty held, and none broke a promise. `nine` gave no verdict, with 6 deletions by a rule where a run needs 10. Of its 18,174 calls, 8,135 got `unavailable`.
+That record was not kept. On three cores of its own the same seed held, with 114 such deletions, and 8,448 of 47,857 calls unanswered. Most of those came during faults.
+
+But nine nodes also failed with no fault at all. These are single runs of 40 s with `nine`'s load, on three cores:
+
+| Nodes | Calls | Timed out, or waited in vain for the bucket | HEADs for each layer that was uploaded |
+|--:|--:|--:|--:|
+| 3 | 12,915 | 19 | 2.6 |
+| 9 | 5,733 | 568 | 10, and 33 in the worst five seconds |
+
+Every node looks at every sealed layer, and sends more requests once the store is slow. The check's gateway is one Python process, which passes about 700 requests a second, and fewer with a thousand threads.
+So it collapsed for 15 s, and the shards' writes of their records timed out behind the HEADs. A real store would bear this load, but a throttled one is in the same position. The gateway now notes its requests by kind.
+
+**The runner** had budgeted 1.3 cores for a run, which is what one takes when it is starved. The loads take whatever they get, so the runs with the most processes suffered most, and the core to which `overload` confines its nodes was everybody's.
+Each run now has two to four cores to itself. That starts 16 at most on 32 cores, and a run on a small machine meets the same conditions as one on a large machine.

@@ -567,3 +567,33 @@ The audit's `tryOtherDoors` took the calls for many sandboxes for an admin's. It
 | The simulation's previews, in `Sandboxes` | They went too. `LostOpens` has early holds, whose chains the oracle guards. |
 | The simulation's check that no hold's ID is issued twice | It knew a restored hold by its token. It now also accepts the one token that `OfEarlyHold` derives from that. |
 | The promise check's previews | They ask for an early hold with no ticket. Their answers now count as their tokens' outcomes, which is stricter. |
+
+## Every test that has lost its name since 0.3
+
+At be214747 these were 45. A model that wrote none of the changes matched each to its successor. Its verdicts are **model-labelled**, and rest on reading.
+
+| Tests | Verdict |
+|---|---|
+| `TestAnEarlyOpenOfTheLastReleaseIsRestored`, `TestWhoHasThePlaceAfterALostOpensReceipt`, `TestSandboxesDuringAnUpgrade`, `TestNothingSkipsTheTrashDuringAnUpgrade`, `TestLosingOneNodeStopsNoShardDuringAnUpgrade`, `TestNoLayerIsSpreadDuringAnUpgrade`, `TestAShardOfTheLastReleaseGetsEachFenceByItself`, `TestNoPlanRemovesTheLastUpgradedVoter`, `TestAPageOfTheLastReleaseDeletesANamedSnapshot`, `TestANewServerFindsTheNodesThoughItsPredecessorLeftNoList` | [Gone with mixed clusters, and with releases before 0.3.](clearing-the-ground.md) |
+| `TestAForwardOutlivesARecoveryOfNodesThatNeverWait`, `TestRecoverReleasesAShippedAddWhoseForwardWasLost`, `TestLayersAreAddedAfterAChangeOfLeaderWhileTheBucketIsDown`, `TestLayersAreAddedAfterAChangeOfLeaderWhileAFurtherBucketIsDown`, `TestPinsGoOnAfterAFailoverWithTheBucketDown`, `TestAnOutageKeepsNoBlockBelowTheFloor`, `TestStoreOutageOfOneNodeThatDoesNotWait` | Gone with `wait_for_store = "never"`. |
+| `TestARestartWaitsForEveryVoterIfCallersWithNoTicketAreAnsweredEarly` | **It was weaker, and is put back** as `TestADeadVotersEarlyHoldsComeBackWithIt`, which starts on 0.3. It passes. |
+| `TestResumesByNameGoOnWhileTheBucketIsDown` | Now `TestResumesByNameNeedNoWriteToTheBucket`, with a ticket. It promises less, as the product does. |
+| `TestTheAnswersOfTheLastReleaseOutlastAnUpgrade`, `TestTheREADMEHasJustTheOpenBugs` | Renamed, and as strict. |
+| `TestAHostDoesNotProbeWhileEveryCallIsSlow` | Stricter. Both cases are in `TestAHostProbesOnlyForALateCallOnANodeThatServesNoOther`. |
+| `TestAnUndeletionAgesAfterAnEarlierOutage`, `TestAnUndeletionKeepsItsAgeUnderANewLeader`, `TestAnUndeletionsAgeIncludesTheWaitForItsRead`, `TestAnUndeletionsAgeIsNeverTooLong`, `TestAPurgeFollowsItsClientsOwnUndeletionAtOnce` | Gone with the ages. `TestSDKsUseTheTrash` deletes at once after an undeletion, in each SDK. |
+| `TestAHostThatDiesAfterARefusalIsFencedHoweverSeldomItsCallerRetries` | Gone with the wait that it measured. A fence now has a token. |
+| `TestACallerThatIsAloneIsNeverSlowed`, `TestRefusedCallsDoNotKeepACallerSlowed`, `TestTheGovernorSlowsOnlyAHeavyCallerThatDelaysALightOne`, `TestTheGovernorSparesACallerWithinItsShare` | Gone with the governors. `TestAFloodDelaysNoOtherShardTenantOrCaller` has their aim. |
+| `TestANodeWithFreeCoresTurnsNobodyAway`, `TestASteadyLoadNeverWaits`, `TestAHealthyBurstIsNotRefused`, `TestABurstGetsMoreRoomThanALastingCrowd` | As strict, in `TestANodeWithAFreeCoreHasNobodyWait` and `TestABurstLeavesTheCoreNeitherIdleNorSwamped`. |
+| `TestWhomACongestedNodeTurnsAway`, `TestABacklogGetsFewPlacesOnlyOnACongestedNode`, `TestPublishesTakeNoRoomFromPins`, `TestTheCallsOfANodeAreNotPaced` | The places are gone. The new tests bound the waits of heartbeats, fences, begun lives and new calls. A call that a node relays may now wait too, on purpose. |
+| `TestABacklogIsBounded`, `TestEveryCallInABacklogIsAnswered`, `TestCallsThatHangKeepNobodyOut`, `TestABurstThatGetsNoAnswersIsRefused` | `TestCallsThatHangAreBoundedAndKeepNobodyOut` has since closed the gap that the last reading found. It allows 20,000 calls that hang, where the last of these allowed some hundreds. |
+| `TestCallsThatAreTurnedAwayShareOneBudgetAndAllGetThroughLater` | Gone with the SDK's budget. |
+
+The same reading covered these.
+
+| Change | Verdict |
+|---|---|
+| Two scripts of late or plain resumes became the tests in `test/never_waited_test.go` | As strict. They also show that the layer goes once an operator has vouched. |
+| The script of a shard with no base stops all nodes for its upgrade | As strict. It still withholds the base, and requires that one was tried. |
+| The script of a false `snapshot_undeleted` gives the count, and that of a swap after an undeletion begins the swap | **They demand less, on purpose,** as the changelog says. The second also asserts the refusal. |
+| The audit's recoveries | Stricter, with no excuse for a lost hold or release. `TestRecoveryElsewhere` no longer notices if nobody has run `recover`. |
+| `tryManySandboxes`, in `TestTrespass` | It only adds. Each caller gets an exact answer from every node, and the sandbox must outlive the refused deletions. |

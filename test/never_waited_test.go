@@ -2,7 +2,9 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -118,4 +120,30 @@ func TestAWaitingResumeVouchesForNoPinThatIsLostLater(t *testing.T) {
 	err := resume.Wait()
 	t.Logf("the resume has ended with %v: %s", err, &output)
 	w.wantKeptUntilVouchedFor(held)
+}
+
+// Only one disk has the hold, and the other two nodes are a majority without it.
+func TestADeadVotersEarlyHoldsComeBackWithIt(t *testing.T) {
+	t.Parallel()
+	w, refusing := startRefusingRecords(t, neverWaiting(t, local.Options{Nodes: 3, Shards: 1, Configure: quickPasses}))
+	held := w.publish("", 1)
+	w.waitForStatus(0, "All is well")
+	nodes := w.cluster.Nodes()
+	nodes[2].Kill()
+	first := w.pin(held.Id)
+	w.publish("", 1) // A leader is elected, and has shipped that pin.
+	w.stopRecords(refusing)
+	w.copyRunningDirs(".old")
+	early := w.pin(held.Id)
+	w.killAll()
+	w.upgradeAtNextStart()
+	refusing.Store(false)
+
+	w.check(errors.Join(os.RemoveAll(nodes[1].Dir), os.Rename(nodes[1].Dir+".old", nodes[1].Dir)))
+	w.start(nodes[1])
+	w.start(nodes[2])
+	w.waitForStatus(1, "waiting for "+nodes[0].URL)
+	w.restart(nodes[0])
+	holds := w.holds(w.host)
+	w.expect(slices.Contains(holds, first.ID()) && slices.Contains(holds, early.ID()), holds)
 }

@@ -1,8 +1,11 @@
 """What the loads share whose sandboxes each belong to one thread."""
 
+import contextlib
+import os
+import time
 from typing import Any
 
-from client import Client, token
+from client import Client, Refused, token
 
 Json = dict[str, Any]
 
@@ -28,3 +31,13 @@ def delete(user: Client, snapshot_or_sandbox: str) -> None:
         user.call("DeleteSnapshot", {"snapshot": snapshot_or_sandbox})
     else:
         user.call("DeleteSandbox", deletion(seen(user, snapshot_or_sandbox)))
+
+
+def clear_up(user: Client, namespace: str) -> None:
+    """Deletes all that a load has left, once the faults have ended."""
+    while not os.path.exists(user.run.path("calm")):
+        time.sleep(0.2)
+    for method, field in (("ListSandboxes", "sandboxes"), ("ListSnapshots", "snapshots")):
+        for left in user.listing(method, field, namespace=namespace):
+            with contextlib.suppress(Refused):  # It is a checkpoint, and has just gone with its sandbox.
+                delete(user, left["id"])

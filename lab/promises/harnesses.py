@@ -21,9 +21,9 @@ class Verdict:
 class Configuration(ABC):
     kind: str
     seconds: int  # of load and faults, unless the command line says otherwise
-    cores: float  # that the runner sets aside for it
+    cores: int  # that the runner gives to it alone
 
-    def __init__(self, name: str, options: str, cores: float = 0) -> None:
+    def __init__(self, name: str, options: str, cores: int = 0) -> None:
         self.name, self.options = name, options.split()
         self.cores = cores or self.cores
 
@@ -41,7 +41,7 @@ class Configuration(ABC):
 
 
 class Check(Configuration):
-    kind, seconds, cores = "check", 300, 1.3
+    kind, seconds, cores = "check", 300, 2
 
     def needs(self) -> list[str]:
         """The first is the program that the nodes run."""
@@ -85,7 +85,7 @@ class Torture(Configuration):
 
 
 class Audit(Configuration):
-    kind, seconds, cores = "audit", 600, 2
+    kind, seconds, cores = "audit", 600, 3
 
     def needs(self) -> list[str]:
         return ["audit"]

@@ -5,20 +5,16 @@ Every capture is then restored, and must have the files as they were. sandbox_ru
 import contextlib
 import os
 import random
-import shutil
 import sys
-import tempfile
-import time
 from collections.abc import Iterator
-from pathlib import Path
 
-from boxes import Json, delete, expect
+from boxes import Json, clear_up, delete, expect
 from client import Agent, Client, PrefixedRun, Refused, Run, digest, token
 from load_files import Commands
-from sandbox import SIZES, Lost, Sandbox, life
+from sandbox import Lost, Sandbox, life
+from templates import Files, new_template, restored
 
 NAMESPACE = "steps"
-Files = dict[str, bytes]
 
 run = Run(sys.argv[1], "captures")
 calls = PrefixedRun(sys.argv[1], "captures-calls", "Sandbox.")
@@ -73,32 +69,8 @@ class Generation(Sandbox):
             snapshot = self.await_durable(request)
             expect(user, "the sequence of a capture", self.name, sequence, int(snapshot["sequence"]))
             if sequence == len(steps) or random.random() < 0.3:
-                expect(user, "the files of a capture", snapshot["id"], digest(files), restored(snapshot["id"]))
+                expect(user, "the files of a capture", snapshot["id"], digest(files), restored(cli, snapshot["id"]))
         return steps[-1][1]
-
-
-def restored(snapshot: str) -> str:
-    """Returns the digest of a snapshot's files, and waits through faults."""
-    directory = tempfile.mkdtemp(dir=run.path("tmp"))
-    try:
-        while True:
-            process = cli.start("restore", snapshot, directory)
-            cli.wait(process)
-            if process.returncode != 7:  # That says that nobody has answered.
-                return str(digest({file.name: file.read_bytes() for file in Path(directory).iterdir()}))
-    finally:
-        shutil.rmtree(directory)
-
-
-def new_template() -> tuple[str, Files]:
-    files = {name: os.urandom(size) for name, size in SIZES.items()}
-    directory = Path(tempfile.mkdtemp(dir=run.path("tmp")))
-    for name, data in files.items():
-        (directory / name).write_bytes(data)
-    while not (pushed := cli.do("push", "--namespace", NAMESPACE, *(f"{name}={directory / name}" for name in files))):
-        time.sleep(1)
-    shutil.rmtree(directory)
-    return pushed, files
 
 
 @contextlib.contextmanager
@@ -123,7 +95,7 @@ def sibling(source: str, files: Files) -> None:
 
 
 def rollout() -> None:
-    source, files = new_template()
+    source, files = new_template(cli, NAMESPACE)
     for _ in range(random.choice([1, 2, 30])):
         if not run.going():
             break
@@ -136,16 +108,7 @@ def rollout() -> None:
             files = box.work()
 
 
-def clear_up() -> None:
-    while not os.path.exists(run.path("calm")):
-        time.sleep(0.2)
-    for method, field in (("ListSandboxes", "sandboxes"), ("ListSnapshots", "snapshots")):
-        for left in user.listing(method, field, namespace=NAMESPACE):
-            with contextlib.suppress(Refused):  # It is a checkpoint, and has just gone with its sandbox.
-                delete(user, left["id"])
-
-
 run.loop(4, 0.2, rollout)
 run.finish()
-clear_up()
+clear_up(user, NAMESPACE)
 os._exit(0)  # A read on a fenced host may never end.

@@ -60,14 +60,16 @@ class Rack:
 
         living.c.call("Heartbeat", {"holder": living.id})
         run.spawn(beat)
-        request = {**self.request, **random.choice([{}, {"token": token()}])}
+        alone = {"holder": living.id, "reason": "promise-check"}
+        method, request = random.choice([("FenceHosts", self.request)] * 2 + [("FenceHost", alone)])
+        request = {**request, **random.choice([{}, {"token": token()}])}
         try:
-            admin.call("FenceHosts", request, again=False)
+            admin.call(method, request, again=False)
         except Refused as refusal:
             is_over.set()
             if refusal.reason == "holder_alive":
                 run.rest(8)  # By then the host counts as silent.
-                admin.attempt("FenceHosts", request, again=False, must_fail="an earlier try of this fence was refused")
+                admin.attempt(method, request, again=False, must_fail="an earlier try of this fence was refused")
         is_over.set()
 
     def fence(self) -> None:

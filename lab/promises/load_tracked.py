@@ -14,11 +14,13 @@ import zlib
 from pathlib import Path
 from typing import Any
 
-from client import Agent, Client, Refused, Run, now, token
+from client import Agent, Client, PrefixedRun, Refused, Run, now, token
 from load_files import Commands
 
 run = Run(sys.argv[1], "tracked")
+refusals = PrefixedRun(sys.argv[1], "tracked-refusals", "VM.")  # for calls that `only_time` would misjudge
 user, cli = Client(run, "user"), Commands(run)
+OWN_VMS = 297
 PAGE, PAGES = 4096, 512
 MARKER = 1  # a page that is written once before each checkpoint, and at no other time
 
@@ -32,6 +34,7 @@ class VM:
         self.process = subprocess.Popen(run.helper("stand-in"), stdin=subprocess.PIPE, env=env)
         self.where = {"name": self.name, "firecracker": {"socket": self.socket}}
         self.markers: set[int] = set()
+        self.is_paused = False
 
     def ask(self, method: str, path: str, **body: Any) -> str:
         connection = http.client.HTTPConnection("vm")
@@ -57,9 +60,53 @@ class VM:
             opened = self.agent.call("CreateVolume", {**request, "files": {"memory": PAGES * PAGE}})
         self.volume = opened["volume"]
         self.ask("GET", "/")
-        if not self.agent.call("AttachFirecracker", self.where).get("loaded"):
+        if not snapshot and random.random() < 0.3:
+            self.attach_late()
+        elif not self.agent.call("AttachFirecracker", self.where).get("loaded"):
             self.ask("PUT", "/actions")
         self.ask("PUT", "/test", KeepBusy=True)
+
+    def state(self) -> str:
+        return str(json.loads(self.ask("GET", "/"))["state"])
+
+    def is_refused(self, method: str, request: dict[str, Any]) -> bool:
+        try:
+            Agent(refusals, self.agent.host).call(method, request)
+        except Refused:
+            return True
+        return False
+
+    def attach_late(self) -> None:
+        """Boots with no drive, so that nothing shows whose VM this is."""
+        self.ask("PUT", "/actions")
+        for method, request in (("CheckpointVolume", self.request()), ("SetVmPaused", {"name": self.name, "paused": True})):
+            run.expect(OWN_VMS, method + " refuses a VM that is not attached", self.name, True, self.is_refused(method, request))
+        run.expect(OWN_VMS, "the state of a VM that was refused", self.name, "Running", self.state())
+        run.expect(OWN_VMS, "AttachVm refuses a running VM", self.name, False, self.is_refused("AttachVm", self.where))
+
+    def save_a_stranger(self) -> None:
+        """Names the socket of a VM that belongs to no volume."""
+        request = {**self.request(), "firecracker": stranger.where["firecracker"]}
+        run.expect(OWN_VMS, "a checkpoint refuses another's VM", self.name, True, self.is_refused("CheckpointVolume", request))
+        run.expect(OWN_VMS, "the state of another's VM", self.name, "Running", stranger.state())
+
+    def set_paused(self, is_paused: bool) -> None:
+        request = {"name": self.name, "paused": is_paused}
+        run.expect(OWN_VMS, "SetVmPaused refuses an attached VM", self.name, False, self.is_refused("SetVmPaused", request))
+        self.is_paused = is_paused
+        run.expect(OWN_VMS, "the state after SetVmPaused", self.name, "Paused" if is_paused else "Running", self.state())
+
+    def stand_still(self) -> None:
+        """The owner's pause may begin during a checkpoint's, and must outlast that and whatever the agent suffers."""
+        abandoning = run.spawn(self.give_up_on_a_checkpoint)
+        time.sleep(random.random() * 0.02)
+        self.set_paused(True)
+        abandoning.join()
+        for _ in range(random.choice([1, 3])):
+            self.checkpoint()
+            run.rest(random.choice([0, 2]))
+            run.expect(OWN_VMS, "the state of a VM that its owner has paused", self.name, "Paused", self.state())
+        self.set_paused(False)
 
     def end(self) -> None:
         self.process.kill()
@@ -80,7 +127,7 @@ class VM:
         self.ask("PUT", "/test", Write=[MARKER, 1])
         t0, reply = now(), self.agent.call("CheckpointVolume", self.request(), 5)
         t1 = now()
-        while "Running" not in self.ask("GET", "/") and now() < t1 + 90:
+        while not self.is_paused and self.state() != "Running" and now() < t1 + 90:
             time.sleep(0.1)
         run.note("Timed", t1, what="a VM's pause after its checkpoint")
         snapshot: str = reply["snapshot"]["id"]
@@ -110,6 +157,8 @@ def live() -> None:
                 if random.random() < 0.2:
                     vm.give_up_on_a_checkpoint()
                     vm.change()
+                if random.random() < 0.1:
+                    random.choice([vm.stand_still, vm.stand_still, vm.save_a_stranger])()
                 snapshot = vm.checkpoint()
                 run.rest(0.2)
         finally:
@@ -118,5 +167,7 @@ def live() -> None:
         user.call("DeleteSnapshot", {"snapshot": left["id"]})
 
 
+stranger = VM("")
+stranger.ask("PUT", "/actions")
 run.loop(4, 0.2, live)
 run.finish()

@@ -49,14 +49,15 @@ class Run:
             return "THE CHECKER FAILED"
         return "BROKEN" if self.verdict.broken else "held"
 
-    def carry_out(self, top: Path) -> None:
+    def carry_out(self, top: Path, cores: list[int]) -> None:
         directory, output = top / self.name, top / (self.name + ".txt")
         directory.mkdir()
         command = self.configuration.command(top / "bin", directory, self.seed, place_of(self.configuration), self.seconds)
         apart = APART if os.geteuid() == 0 else []
         env = {**os.environ, "TMPDIR": str(directory)}
+        confined = [*ENDS_WITH_US, "taskset", "--cpu-list", ",".join(map(str, cores)), *apart]
         with output.open("w") as out:
-            process = subprocess.Popen([*ENDS_WITH_US, *apart, *command], stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env)
+            process = subprocess.Popen([*confined, *command], stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env)
         code = self.cost.follow(process, directory, self.seconds + LONGEST_AUDIT)
         try:
             self.verdict = self.configuration.verdict(directory, output.read_text(errors="replace"))
@@ -79,7 +80,7 @@ def arguments() -> argparse.Namespace:
     p.add_argument("--only", type=select, default=CONFIGURATIONS, help="names or kinds from --list, with commas between them")
     p.add_argument("--then", type=select, help="what to run with the seeds after the first, if not the same")
     p.add_argument("--seconds", type=int, help="of load and faults in each run, in place of its usual time")
-    p.add_argument("--cores", type=float, default=len(os.sched_getaffinity(0)), help="how many the runs may take together")
+    p.add_argument("--cores", type=int, help="how many the runs may take together; by default all")
     p.add_argument("--minutes", type=float, default=float("inf"), help="start no run that is likely to end later than this")
     p.add_argument("--bin", type=Path, help="a directory with programs that need not be built")
     p.add_argument("--dir", type=Path, help="a new directory for the records")
@@ -103,27 +104,32 @@ def build_for(runs: list[Run], directory: Path, ready: Path | None) -> None:
                     run.left_out = f"{name} was not built: {error}"
 
 
-def schedule(runs: list[Run], top: Path, cores: float, deadline: float) -> None:
-    """Starts the runs in their order, each as soon as there are cores for it."""
-    running: dict[Future[None], Run] = {}
+def schedule(runs: list[Run], top: Path, free: list[int], deadline: float) -> None:
+    """Starts the runs in their order, each as soon as it can have cores of its own.
+
+    A load takes whatever it gets, so on shared cores the runs with the most threads would starve the others."""
+    running: dict[Future[None], tuple[Run, list[int]]] = {}
 
     def await_one() -> None:
         for future in wait(running, return_when=FIRST_COMPLETED).done:
-            run = running.pop(future)
+            run, cores = running.pop(future)
+            free.extend(cores)
             if future.exception():
                 run.verdict.failures.append(repr(future.exception()))
             run.tell(top)
 
     with ThreadPoolExecutor(len(runs)) as pool:
         for run in runs:
-            while running and sum(r.configuration.cores for r in [run, *running.values()]) > cores:
+            while running and len(free) < run.configuration.cores:
                 await_one()
             if time.monotonic() + run.seconds + USUAL_AUDIT > deadline:
                 run.left_out = run.left_out or "there was no time"
             if run.left_out:
                 run.tell(top)
             else:
-                running[pool.submit(run.carry_out, top)] = run
+                cores = free[: run.configuration.cores]
+                del free[: len(cores)]
+                running[pool.submit(run.carry_out, top, cores)] = run, cores
                 time.sleep(1)  # a cluster needs most while it starts
         while running:
             await_one()
@@ -147,7 +153,7 @@ def main() -> int:
     a = arguments()
     if a.list:
         for c in a.only:
-            print(f"{c.name:16}{c.kind:8}{c.cores:4.1f} cores {c.seconds:4} s  {' '.join(c.options)}")
+            print(f"{c.name:16}{c.kind:8}{c.cores:2} cores {c.seconds:4} s  {' '.join(c.options)}")
         return 0
     deadline = time.monotonic() + 60 * a.minutes
     if a.dir:
@@ -157,6 +163,6 @@ def main() -> int:
     plan = {seed: a.only if seed == a.seeds[0] else a.then or a.only for seed in a.seeds}
     runs = [Run(c, seed, a.seconds or c.seconds) for seed, configurations in plan.items() for c in configurations]
     build_for(runs, top / "bin", a.bin)
-    schedule(runs, top, a.cores, deadline)
+    schedule(runs, top, sorted(os.sched_getaffinity(0))[: a.cores], deadline)
     shutil.rmtree(top / "bin")
     return report(runs, top)
