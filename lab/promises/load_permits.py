@@ -61,7 +61,8 @@ def ask(host: str, files: Files, pinned: Json, other: Json) -> None:
     if data := fetch(host, layer, permit):
         stored = transfer("GET", (layer["transfer"].get("parts") or [layer["transfer"]])[0])[1][:LENGTH]
         run.note("PeerServed", as_stored=data == stored)  # Its cache may be damaged, so this is no promise.
-        run.expect(PROMISE, "a peer gives a guest's bytes in the clear", layer["id"], False, any(data[-32:] in file for file in files.values()))
+        is_clear = any(data[-32:] in file for file in files.values())
+        run.expect(PROMISE, "a peer gives a guest's bytes in the clear", layer["id"], False, is_clear)
     at = random.randrange(len(permit))
     for what, wrong, credential in (
         ("no permit", b"", "api"),
