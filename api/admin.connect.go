@@ -70,6 +70,14 @@ const (
 	AdminServiceAcceptLossProcedure = "/tidemark.v1.AdminService/AcceptLoss"
 	// AdminServiceLoadFillerProcedure is the fully-qualified name of the AdminService's LoadFiller RPC.
 	AdminServiceLoadFillerProcedure = "/tidemark.v1.AdminService/LoadFiller"
+	// AdminServiceNoteMirrorProcedure is the fully-qualified name of the AdminService's NoteMirror RPC.
+	AdminServiceNoteMirrorProcedure = "/tidemark.v1.AdminService/NoteMirror"
+	// AdminServiceFindMirrorBaseProcedure is the fully-qualified name of the AdminService's
+	// FindMirrorBase RPC.
+	AdminServiceFindMirrorBaseProcedure = "/tidemark.v1.AdminService/FindMirrorBase"
+	// AdminServiceReadMirrorPageProcedure is the fully-qualified name of the AdminService's
+	// ReadMirrorPage RPC.
+	AdminServiceReadMirrorPageProcedure = "/tidemark.v1.AdminService/ReadMirrorPage"
 )
 
 // AdminServiceClient is a client for the tidemark.v1.AdminService service.
@@ -88,6 +96,9 @@ type AdminServiceClient interface {
 	Settle(context.Context, *SettleRequest) (*SettleResponse, error)
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
+	NoteMirror(context.Context, *NoteMirrorRequest) (*NoteMirrorResponse, error)
+	FindMirrorBase(context.Context, *FindMirrorBaseRequest) (*MirrorBase, error)
+	ReadMirrorPage(context.Context, *ReadMirrorPageRequest) (*MirrorPage, error)
 }
 
 // NewAdminServiceClient constructs a client for the tidemark.v1.AdminService service. By default,
@@ -185,6 +196,24 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("LoadFiller")),
 			connect.WithClientOptions(opts...),
 		),
+		noteMirror: connect.NewClient[NoteMirrorRequest, NoteMirrorResponse](
+			httpClient,
+			baseURL+AdminServiceNoteMirrorProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("NoteMirror")),
+			connect.WithClientOptions(opts...),
+		),
+		findMirrorBase: connect.NewClient[FindMirrorBaseRequest, MirrorBase](
+			httpClient,
+			baseURL+AdminServiceFindMirrorBaseProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("FindMirrorBase")),
+			connect.WithClientOptions(opts...),
+		),
+		readMirrorPage: connect.NewClient[ReadMirrorPageRequest, MirrorPage](
+			httpClient,
+			baseURL+AdminServiceReadMirrorPageProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ReadMirrorPage")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -204,6 +233,9 @@ type adminServiceClient struct {
 	settle          *connect.Client[SettleRequest, SettleResponse]
 	acceptLoss      *connect.Client[AcceptLossRequest, AcceptLossResponse]
 	loadFiller      *connect.Client[LoadFillerRequest, LoadFillerResponse]
+	noteMirror      *connect.Client[NoteMirrorRequest, NoteMirrorResponse]
+	findMirrorBase  *connect.Client[FindMirrorBaseRequest, MirrorBase]
+	readMirrorPage  *connect.Client[ReadMirrorPageRequest, MirrorPage]
 }
 
 // GetStatus calls tidemark.v1.AdminService.GetStatus.
@@ -332,6 +364,33 @@ func (c *adminServiceClient) LoadFiller(ctx context.Context, req *LoadFillerRequ
 	return nil, err
 }
 
+// NoteMirror calls tidemark.v1.AdminService.NoteMirror.
+func (c *adminServiceClient) NoteMirror(ctx context.Context, req *NoteMirrorRequest) (*NoteMirrorResponse, error) {
+	response, err := c.noteMirror.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindMirrorBase calls tidemark.v1.AdminService.FindMirrorBase.
+func (c *adminServiceClient) FindMirrorBase(ctx context.Context, req *FindMirrorBaseRequest) (*MirrorBase, error) {
+	response, err := c.findMirrorBase.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadMirrorPage calls tidemark.v1.AdminService.ReadMirrorPage.
+func (c *adminServiceClient) ReadMirrorPage(ctx context.Context, req *ReadMirrorPageRequest) (*MirrorPage, error) {
+	response, err := c.readMirrorPage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminServiceHandler is an implementation of the tidemark.v1.AdminService service.
 type AdminServiceHandler interface {
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
@@ -348,6 +407,9 @@ type AdminServiceHandler interface {
 	Settle(context.Context, *SettleRequest) (*SettleResponse, error)
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
+	NoteMirror(context.Context, *NoteMirrorRequest) (*NoteMirrorResponse, error)
+	FindMirrorBase(context.Context, *FindMirrorBaseRequest) (*MirrorBase, error)
+	ReadMirrorPage(context.Context, *ReadMirrorPageRequest) (*MirrorPage, error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -441,6 +503,24 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("LoadFiller")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceNoteMirrorHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceNoteMirrorProcedure,
+		svc.NoteMirror,
+		connect.WithSchema(adminServiceMethods.ByName("NoteMirror")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceFindMirrorBaseHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceFindMirrorBaseProcedure,
+		svc.FindMirrorBase,
+		connect.WithSchema(adminServiceMethods.ByName("FindMirrorBase")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceReadMirrorPageHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceReadMirrorPageProcedure,
+		svc.ReadMirrorPage,
+		connect.WithSchema(adminServiceMethods.ByName("ReadMirrorPage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tidemark.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceGetStatusProcedure:
@@ -471,6 +551,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceAcceptLossHandler.ServeHTTP(w, r)
 		case AdminServiceLoadFillerProcedure:
 			adminServiceLoadFillerHandler.ServeHTTP(w, r)
+		case AdminServiceNoteMirrorProcedure:
+			adminServiceNoteMirrorHandler.ServeHTTP(w, r)
+		case AdminServiceFindMirrorBaseProcedure:
+			adminServiceFindMirrorBaseHandler.ServeHTTP(w, r)
+		case AdminServiceReadMirrorPageProcedure:
+			adminServiceReadMirrorPageHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -534,4 +620,16 @@ func (UnimplementedAdminServiceHandler) AcceptLoss(context.Context, *AcceptLossR
 
 func (UnimplementedAdminServiceHandler) LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.LoadFiller is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) NoteMirror(context.Context, *NoteMirrorRequest) (*NoteMirrorResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.NoteMirror is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) FindMirrorBase(context.Context, *FindMirrorBaseRequest) (*MirrorBase, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.FindMirrorBase is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ReadMirrorPage(context.Context, *ReadMirrorPageRequest) (*MirrorPage, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.ReadMirrorPage is not implemented"))
 }

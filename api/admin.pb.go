@@ -565,17 +565,18 @@ type GetCollectorResponse struct {
 	HorizonUnixMs     int64                  `protobuf:"varint,15,opt,name=horizon_unix_ms,json=horizonUnixMs,proto3" json:"horizon_unix_ms,omitempty"`
 	// The longest time for which any garbage has been waiting to be condemned, to be deleted, or for
 	// another shard.
-	OldestGarbageMs  int64         `protobuf:"varint,16,opt,name=oldest_garbage_ms,json=oldestGarbageMs,proto3" json:"oldest_garbage_ms,omitempty"`
-	Problems         []*Problem    `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"` // of the shard
-	Ownership        *Ownership    `protobuf:"bytes,20,opt,name=ownership,proto3" json:"ownership,omitempty"`
-	Losses           *Losses       `protobuf:"bytes,21,opt,name=losses,proto3" json:"losses,omitempty"`
-	ExpiredSnapshots int64         `protobuf:"varint,40,opt,name=expired_snapshots,json=expiredSnapshots,proto3" json:"expired_snapshots,omitempty"` // that retention has deleted, since the shard was made
-	UncleanStop      bool          `protobuf:"varint,41,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`                // deletion waits for ResumeCollector with `unclean_stop`
-	Mode             ShardMode     `protobuf:"varint,120,opt,name=mode,proto3,enum=tidemark.v1.ShardMode" json:"mode,omitempty"`
-	PauseReasons     []PauseReason `protobuf:"varint,121,rep,packed,name=pause_reasons,json=pauseReasons,proto3,enum=tidemark.v1.PauseReason" json:"pause_reasons,omitempty"` // what `paused` says in words
-	PauseVersion     uint64        `protobuf:"varint,181,opt,name=pause_version,json=pauseVersion,proto3" json:"pause_version,omitempty"`                                     // changes with each pause, alarm and unclean stop
-	PauseAgeMs       int64         `protobuf:"varint,182,opt,name=pause_age_ms,json=pauseAgeMs,proto3" json:"pause_age_ms,omitempty"`                                         // how long ago `pause_version` changed; 0 if that is not known
-	Unconfirmed      string        `protobuf:"bytes,183,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                                                            // if set, why the other fields may be out of date, or be undone
+	OldestGarbageMs  int64           `protobuf:"varint,16,opt,name=oldest_garbage_ms,json=oldestGarbageMs,proto3" json:"oldest_garbage_ms,omitempty"`
+	Problems         []*Problem      `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"` // of the shard
+	Ownership        *Ownership      `protobuf:"bytes,20,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	Losses           *Losses         `protobuf:"bytes,21,opt,name=losses,proto3" json:"losses,omitempty"`
+	ExpiredSnapshots int64           `protobuf:"varint,40,opt,name=expired_snapshots,json=expiredSnapshots,proto3" json:"expired_snapshots,omitempty"` // that retention has deleted, since the shard was made
+	UncleanStop      bool            `protobuf:"varint,41,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`                // deletion waits for ResumeCollector with `unclean_stop`
+	Mirrors          []*MirrorStatus `protobuf:"bytes,65,rep,name=mirrors,proto3" json:"mirrors,omitempty"`                                            // only on shard 0
+	Mode             ShardMode       `protobuf:"varint,120,opt,name=mode,proto3,enum=tidemark.v1.ShardMode" json:"mode,omitempty"`
+	PauseReasons     []PauseReason   `protobuf:"varint,121,rep,packed,name=pause_reasons,json=pauseReasons,proto3,enum=tidemark.v1.PauseReason" json:"pause_reasons,omitempty"` // what `paused` says in words
+	PauseVersion     uint64          `protobuf:"varint,181,opt,name=pause_version,json=pauseVersion,proto3" json:"pause_version,omitempty"`                                     // changes with each pause, alarm and unclean stop
+	PauseAgeMs       int64           `protobuf:"varint,182,opt,name=pause_age_ms,json=pauseAgeMs,proto3" json:"pause_age_ms,omitempty"`                                         // how long ago `pause_version` changed; 0 if that is not known
+	Unconfirmed      string          `protobuf:"bytes,183,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                                                            // if set, why the other fields may be out of date, or be undone
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -755,6 +756,13 @@ func (x *GetCollectorResponse) GetUncleanStop() bool {
 		return x.UncleanStop
 	}
 	return false
+}
+
+func (x *GetCollectorResponse) GetMirrors() []*MirrorStatus {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
 }
 
 func (x *GetCollectorResponse) GetMode() ShardMode {
@@ -2277,7 +2285,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\vtidemark.v1\x1a\rinsight.proto\"E\n" +
+	"\vadmin.proto\x12\vtidemark.v1\x1a\rinsight.proto\x1a\fmirror.proto\"E\n" +
 	"\x15PauseCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"0\n" +
@@ -2293,7 +2301,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x17ResumeCollectorResponse\"E\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\xde\a\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\x93\b\n" +
 	"\x14GetCollectorResponse\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\tR\x06paused\x12\x1a\n" +
 	"\bproposed\x18\x02 \x01(\x03R\bproposed\x12\x1c\n" +
@@ -2318,7 +2326,8 @@ const file_admin_proto_rawDesc = "" +
 	"\townership\x18\x14 \x01(\v2\x16.tidemark.v1.OwnershipR\townership\x12+\n" +
 	"\x06losses\x18\x15 \x01(\v2\x13.tidemark.v1.LossesR\x06losses\x12+\n" +
 	"\x11expired_snapshots\x18( \x01(\x03R\x10expiredSnapshots\x12!\n" +
-	"\funclean_stop\x18) \x01(\bR\vuncleanStop\x12*\n" +
+	"\funclean_stop\x18) \x01(\bR\vuncleanStop\x123\n" +
+	"\amirrors\x18A \x03(\v2\x19.tidemark.v1.MirrorStatusR\amirrors\x12*\n" +
 	"\x04mode\x18x \x01(\x0e2\x16.tidemark.v1.ShardModeR\x04mode\x12=\n" +
 	"\rpause_reasons\x18y \x03(\x0e2\x18.tidemark.v1.PauseReasonR\fpauseReasons\x12$\n" +
 	"\rpause_version\x18\xb5\x01 \x01(\x04R\fpauseVersion\x12!\n" +
@@ -2467,7 +2476,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x10DUTY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fDUTY_IN_SERVICE\x10\x01\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x02\x12\x10\n" +
-	"\fDUTY_REMOVED\x10\x032\xfe\b\n" +
+	"\fDUTY_REMOVED\x10\x032\xeb\n" +
+	"\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.tidemark.v1.GetStatusRequest\x1a\x1e.tidemark.v1.GetStatusResponse\x12S\n" +
 	"\fListSuspects\x12 .tidemark.v1.ListSuspectsRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12S\n" +
@@ -2485,7 +2495,11 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"AcceptLoss\x12\x1e.tidemark.v1.AcceptLossRequest\x1a\x1f.tidemark.v1.AcceptLossResponse\x12M\n" +
 	"\n" +
-	"LoadFiller\x12\x1e.tidemark.v1.LoadFillerRequest\x1a\x1f.tidemark.v1.LoadFillerResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
+	"LoadFiller\x12\x1e.tidemark.v1.LoadFillerRequest\x1a\x1f.tidemark.v1.LoadFillerResponse\x12M\n" +
+	"\n" +
+	"NoteMirror\x12\x1e.tidemark.v1.NoteMirrorRequest\x1a\x1f.tidemark.v1.NoteMirrorResponse\x12M\n" +
+	"\x0eFindMirrorBase\x12\".tidemark.v1.FindMirrorBaseRequest\x1a\x17.tidemark.v1.MirrorBase\x12M\n" +
+	"\x0eReadMirrorPage\x12\".tidemark.v1.ReadMirrorPageRequest\x1a\x17.tidemark.v1.MirrorPageB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -2536,64 +2550,78 @@ var file_admin_proto_goTypes = []any{
 	(*Filler)(nil),                  // 31: tidemark.v1.Filler
 	(*LoadFillerResponse)(nil),      // 32: tidemark.v1.LoadFillerResponse
 	(*Problem)(nil),                 // 33: tidemark.v1.Problem
-	(*NodeStatus)(nil),              // 34: tidemark.v1.NodeStatus
-	(*ListSuspectsRequest)(nil),     // 35: tidemark.v1.ListSuspectsRequest
-	(*ExplainLayerRequest)(nil),     // 36: tidemark.v1.ExplainLayerRequest
-	(*ListDeletionsRequest)(nil),    // 37: tidemark.v1.ListDeletionsRequest
-	(*ListSuspectsResponse)(nil),    // 38: tidemark.v1.ListSuspectsResponse
-	(*ExplainLayerResponse)(nil),    // 39: tidemark.v1.ExplainLayerResponse
-	(*ListDeletionsResponse)(nil),   // 40: tidemark.v1.ListDeletionsResponse
+	(*MirrorStatus)(nil),            // 34: tidemark.v1.MirrorStatus
+	(*NodeStatus)(nil),              // 35: tidemark.v1.NodeStatus
+	(*ListSuspectsRequest)(nil),     // 36: tidemark.v1.ListSuspectsRequest
+	(*ExplainLayerRequest)(nil),     // 37: tidemark.v1.ExplainLayerRequest
+	(*ListDeletionsRequest)(nil),    // 38: tidemark.v1.ListDeletionsRequest
+	(*NoteMirrorRequest)(nil),       // 39: tidemark.v1.NoteMirrorRequest
+	(*FindMirrorBaseRequest)(nil),   // 40: tidemark.v1.FindMirrorBaseRequest
+	(*ReadMirrorPageRequest)(nil),   // 41: tidemark.v1.ReadMirrorPageRequest
+	(*ListSuspectsResponse)(nil),    // 42: tidemark.v1.ListSuspectsResponse
+	(*ExplainLayerResponse)(nil),    // 43: tidemark.v1.ExplainLayerResponse
+	(*ListDeletionsResponse)(nil),   // 44: tidemark.v1.ListDeletionsResponse
+	(*NoteMirrorResponse)(nil),      // 45: tidemark.v1.NoteMirrorResponse
+	(*MirrorBase)(nil),              // 46: tidemark.v1.MirrorBase
+	(*MirrorPage)(nil),              // 47: tidemark.v1.MirrorPage
 }
 var file_admin_proto_depIdxs = []int32{
 	33, // 0: tidemark.v1.GetCollectorResponse.problems:type_name -> tidemark.v1.Problem
 	10, // 1: tidemark.v1.GetCollectorResponse.ownership:type_name -> tidemark.v1.Ownership
 	12, // 2: tidemark.v1.GetCollectorResponse.losses:type_name -> tidemark.v1.Losses
-	0,  // 3: tidemark.v1.GetCollectorResponse.mode:type_name -> tidemark.v1.ShardMode
-	1,  // 4: tidemark.v1.GetCollectorResponse.pause_reasons:type_name -> tidemark.v1.PauseReason
-	2,  // 5: tidemark.v1.Ownership.state:type_name -> tidemark.v1.OwnershipState
-	33, // 6: tidemark.v1.Ownership.problem:type_name -> tidemark.v1.Problem
-	11, // 7: tidemark.v1.Ownership.log:type_name -> tidemark.v1.LogStatus
-	34, // 8: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
-	17, // 9: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
-	9,  // 10: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
-	19, // 11: tidemark.v1.DryRunMarkRequest.dead_links:type_name -> tidemark.v1.DeadLink
-	19, // 12: tidemark.v1.DryRunMarkResponse.dead_links:type_name -> tidemark.v1.DeadLink
-	3,  // 13: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
-	29, // 14: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
-	31, // 15: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
-	15, // 16: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	35, // 17: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
-	36, // 18: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
-	37, // 19: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
-	4,  // 20: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
-	6,  // 21: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
-	8,  // 22: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
-	18, // 23: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
-	21, // 24: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
-	23, // 25: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
-	25, // 26: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
-	27, // 27: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
-	13, // 28: tidemark.v1.AdminService.AcceptLoss:input_type -> tidemark.v1.AcceptLossRequest
-	30, // 29: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
-	16, // 30: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
-	38, // 31: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
-	39, // 32: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
-	40, // 33: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
-	5,  // 34: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
-	7,  // 35: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
-	9,  // 36: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
-	20, // 37: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
-	22, // 38: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
-	24, // 39: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
-	26, // 40: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
-	28, // 41: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
-	14, // 42: tidemark.v1.AdminService.AcceptLoss:output_type -> tidemark.v1.AcceptLossResponse
-	32, // 43: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
-	30, // [30:44] is the sub-list for method output_type
-	16, // [16:30] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	34, // 3: tidemark.v1.GetCollectorResponse.mirrors:type_name -> tidemark.v1.MirrorStatus
+	0,  // 4: tidemark.v1.GetCollectorResponse.mode:type_name -> tidemark.v1.ShardMode
+	1,  // 5: tidemark.v1.GetCollectorResponse.pause_reasons:type_name -> tidemark.v1.PauseReason
+	2,  // 6: tidemark.v1.Ownership.state:type_name -> tidemark.v1.OwnershipState
+	33, // 7: tidemark.v1.Ownership.problem:type_name -> tidemark.v1.Problem
+	11, // 8: tidemark.v1.Ownership.log:type_name -> tidemark.v1.LogStatus
+	35, // 9: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
+	17, // 10: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
+	9,  // 11: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
+	19, // 12: tidemark.v1.DryRunMarkRequest.dead_links:type_name -> tidemark.v1.DeadLink
+	19, // 13: tidemark.v1.DryRunMarkResponse.dead_links:type_name -> tidemark.v1.DeadLink
+	3,  // 14: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
+	29, // 15: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
+	31, // 16: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
+	15, // 17: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	36, // 18: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
+	37, // 19: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
+	38, // 20: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
+	4,  // 21: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
+	6,  // 22: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
+	8,  // 23: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
+	18, // 24: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
+	21, // 25: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
+	23, // 26: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
+	25, // 27: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
+	27, // 28: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
+	13, // 29: tidemark.v1.AdminService.AcceptLoss:input_type -> tidemark.v1.AcceptLossRequest
+	30, // 30: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
+	39, // 31: tidemark.v1.AdminService.NoteMirror:input_type -> tidemark.v1.NoteMirrorRequest
+	40, // 32: tidemark.v1.AdminService.FindMirrorBase:input_type -> tidemark.v1.FindMirrorBaseRequest
+	41, // 33: tidemark.v1.AdminService.ReadMirrorPage:input_type -> tidemark.v1.ReadMirrorPageRequest
+	16, // 34: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
+	42, // 35: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
+	43, // 36: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
+	44, // 37: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
+	5,  // 38: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
+	7,  // 39: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
+	9,  // 40: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
+	20, // 41: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
+	22, // 42: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
+	24, // 43: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
+	26, // 44: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
+	28, // 45: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
+	14, // 46: tidemark.v1.AdminService.AcceptLoss:output_type -> tidemark.v1.AcceptLossResponse
+	32, // 47: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
+	45, // 48: tidemark.v1.AdminService.NoteMirror:output_type -> tidemark.v1.NoteMirrorResponse
+	46, // 49: tidemark.v1.AdminService.FindMirrorBase:output_type -> tidemark.v1.MirrorBase
+	47, // 50: tidemark.v1.AdminService.ReadMirrorPage:output_type -> tidemark.v1.MirrorPage
+	34, // [34:51] is the sub-list for method output_type
+	17, // [17:34] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2602,6 +2630,7 @@ func file_admin_proto_init() {
 		return
 	}
 	file_insight_proto_init()
+	file_mirror_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

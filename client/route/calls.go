@@ -228,6 +228,18 @@ func (r *Router) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (
 	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, admin(api.AdminServiceClient.BackUpShard), req)
 }
 
+func (r *Router) NoteMirror(ctx context.Context, req *api.NoteMirrorRequest) (*api.NoteMirrorResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.NoteMirror), req)
+}
+
+func (r *Router) FindMirrorBase(ctx context.Context, req *api.FindMirrorBaseRequest) (*api.MirrorBase, error) {
+	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, admin(api.AdminServiceClient.FindMirrorBase), req)
+}
+
+func (r *Router) ReadMirrorPage(ctx context.Context, req *api.ReadMirrorPageRequest) (*api.MirrorPage, error) {
+	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, admin(api.AdminServiceClient.ReadMirrorPage), req)
+}
+
 func (r *Router) Settle(ctx context.Context, req *api.SettleRequest) (*api.SettleResponse, error) {
 	return call(ctx, r, target{shard: anyShard.shard, long: true}, admin(api.AdminServiceClient.Settle), req)
 }

@@ -76,6 +76,12 @@ type Recounted struct {
 // Reaches reports whether a queue's entry has been recounted.
 func (r Recounted) Reaches(place uint64) bool { return place < r.below }
 
+// Below returns the proof for only those entries whose places are below one.
+func (r Recounted) Below(place uint64) Recounted {
+	r.below = min(r.below, place)
+	return r
+}
+
 // Keeps reports whether something was found to rest on a layer or link.
 func (r Recounted) Keeps(serial uint64) bool { return slices.Contains(r.kept, serial) }
 

@@ -45,7 +45,7 @@ No node needs it, so keep it off them. docs/how-to/security.md has the whole pro
 func certsIssue() *cobra.Command {
 	var o certs.Order
 	cmd := &cobra.Command{
-		Use:   "issue node|host|user|admin NAME",
+		Use:   "issue node|host|user|admin|mirror NAME",
 		Short: "Make a credential, and print its ID",
 		Long: `Issue writes a credential to a new file. It needs no cluster. A node's NAME is the
 host name or address in its URL, and a host's is what it registers as.`,

@@ -17,7 +17,7 @@ func arrangeHelp() {
 		{"Snapshots and their files:", "ls rm undelete push import restore attach squash copy snapshot name prune events"},
 		{"Snapshots as writable files, on a host that runs VMs:", "agent volume sandbox"},
 		{"Layers and holds, as a host's agent uses them:", "register heartbeat pin holds release read add seal publish layer"},
-		{"Running a cluster:", "up serve store certs keys doctor node backup recover salvage"},
+		{"Running a cluster:", "up serve store certs keys doctor node backup recover salvage mirror"},
 		{"Looking after it:", "status topology why audit holders fence gc fsck"},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -109,15 +107,7 @@ func (r *remote) salvage(cmd *cobra.Command, o salvage.Options) error {
 		return fmt.Errorf("opening the keyring: %w; see docs/how-to/encryption.md", err)
 	}
 	o.Keys = shipper.KeysOf(keys.Ring)
-	var printing sync.Mutex
-	printTo := func(w io.Writer) func(string) {
-		return func(line string) {
-			printing.Lock()
-			defer printing.Unlock()
-			fmt.Fprintln(w, line)
-		}
-	}
-	o.Progress, o.Report = printTo(cmd.ErrOrStderr()), printTo(cmd.OutOrStdout())
+	o.Progress, o.Report = linesTo(cmd.ErrOrStderr()), linesTo(cmd.OutOrStdout())
 	plan, err := salvage.Prepare(ctx, o)
 	switch {
 	case errors.Is(err, salvage.ErrOptions):
@@ -128,10 +118,8 @@ func (r *remote) salvage(cmd *cobra.Command, o salvage.Options) error {
 		return fmt.Errorf("%w; nothing was changed", err)
 	}
 	defer plan.Close()
-	first := o.Node.Stores[0]
-	bucket := strings.TrimSuffix(first.URL+"/"+first.Bucket+"/"+first.Prefix, "/")
 	lines := append(plan.Account(), keys.Account()...)
-	lines = append(lines, fmt.Sprintf(salvagePlan, o.Store.Repository(), bucket, strings.Join(o.Node.Founders, ", ")))
+	lines = append(lines, fmt.Sprintf(salvagePlan, o.Store.Repository(), o.Node.Stores[0].Place(), strings.Join(o.Node.Founders, ", ")))
 	return r.confirmed(cmd, strings.Join(lines, "\n"), func(ctx context.Context) error {
 		if err := keys.PutBack(ctx); err != nil {
 			return fmt.Errorf("putting the keyring back: %w; run the salvage again", err)

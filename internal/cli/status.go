@@ -33,6 +33,7 @@ there is any, it exits with 1.`,
 		r.row("repository " + status.Repository)
 		troubles := append(r.nodeTable(status.Nodes), r.shardTable(status)...)
 		troubles = append(troubles, missingCopies(status)...)
+		r.mirrorTable(status)
 		if err := r.object(status, nil); err != nil {
 			return err
 		}

@@ -78,6 +78,8 @@ type Collector struct {
 	Trouble func() error
 	// DeletionWaits is store.Layers.DeletionWaits. It may be nil.
 	DeletionWaits func() bool
+	// StoreIsFull is store.Layers.IsFull. It may be nil.
+	StoreIsFull func() bool
 	// Revoked reports whether a credential has been revoked. It is nil if there are no credentials.
 	Revoked func(credential string) bool
 

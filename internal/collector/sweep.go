@@ -92,6 +92,15 @@ func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	return 0, s.delete(ctx, doomed)
 }
 
+// proofs leaves out the layers that a mirror may still be copying, unless the bucket needs their room.
+func (s *sweep) proofs(view catalog.Committed) catalog.Proofs {
+	proofs := s.recount.proofs()
+	if s.StoreIsFull == nil || !s.StoreIsFull() {
+		proofs.Recounted = proofs.Below(view.KeptForMirrors(s.Clock.Wall()))
+	}
+	return proofs
+}
+
 // mustWait reports whether another batch would only queue for the store's budget, and use up its time there.
 func (s *sweep) mustWait() bool { return s.DeletionWaits != nil && s.DeletionWaits() }
 
@@ -99,7 +108,7 @@ func (s *sweep) mustWait() bool { return s.DeletionWaits != nil && s.DeletionWai
 // next entries of the queue. So a deep chain is deleted in small batches that follow each other
 // quickly.
 func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPage) {
-	proofs := s.recount.proofs()
+	proofs := s.proofs(view)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	children := s.deleted[:min(len(s.deleted), s.Sizes.Batch)]
@@ -130,11 +139,11 @@ func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 	ctx = s.Store.Backdate(ctx, s.Shard)
 	view := s.Arbiter.Committed()
 	if n := len(s.halves); n > 0 {
-		half := view.Doomed(s.recount.proofs(), s.halves[n-1], s.Sizes.Batch)
+		half := view.Doomed(s.proofs(view), s.halves[n-1], s.Sizes.Batch)
 		s.halves = s.halves[:n-1]
 		return 0, s.deleteOrHalve(ctx, half.Doomed)
 	}
-	page := view.Doomed(s.recount.proofs(), s.again, s.Sizes.Batch)
+	page := view.Doomed(s.proofs(view), s.again, s.Sizes.Batch)
 	if page.Last == 0 {
 		s.mu.Lock()
 		allGone := s.again.After == 0 && s.again.Through == s.taken

@@ -97,7 +97,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		Collector: &collector.Collector{
 			Shard: id, Arbiter: loop, Store: n.layers, Owner: thrifty, Peers: n.router.Peers(), Clock: &n.clock,
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log, SideBySide: task.SideBySide,
-			Trouble: func() error { return n.engine.Trouble(id) }, DeletionWaits: n.layers.DeletionWaits,
+			Trouble: func() error { return n.engine.Trouble(id) }, DeletionWaits: n.layers.DeletionWaits, StoreIsFull: n.layers.IsFull,
 		},
 	}
 	local.Events = events.NewFeed(shipper.Archive, order.Epoch(), n.eventCache)

@@ -46,7 +46,7 @@ func (p *Plan) Carry(ctx context.Context) (undo time.Time, _ error) {
 	if err != nil {
 		return undo, err
 	}
-	if !p.EvenIfRunning {
+	if !p.EvenIfRunning && p.Mirror == nil {
 		if err := p.checkStopped(ctx); err != nil {
 			return undo, err
 		}
@@ -207,6 +207,9 @@ func (r *run) keepRevocations(ctx context.Context) error {
 // awaitLateDeletes waits until the store refuses every DELETE that the old cluster can have signed.
 // Before that, a layer could be found and then vanish under a new snapshot.
 func (r *run) awaitLateDeletes(ctx context.Context) error {
+	if r.Mirror != nil { // A mirror deletes nothing that a time which it keeps needs.
+		return nil
+	}
 	var waited time.Duration
 	err := patiently(ctx, func(ctx context.Context) (err error) {
 		waited, err = r.layers.NoteFenced(ctx, r.name)

@@ -20,6 +20,10 @@ import (
 
 // compareWithBucket finds the layers that the bucket lacks, and claims a block of serials above all that it has.
 func (r *run) compareWithBucket(ctx context.Context, s *shard) error {
+	if r.Mirror != nil { // It vouches for its layers, and the new cluster looks for them in the background.
+		s.absent = r.space.NewTable()
+		return r.claimSerials(ctx, s, s.beyondFirstSite())
+	}
 	sizes := r.space.NewTable()
 	defer sizes.Clear()
 	highest, err := r.listLayers(ctx, r.Store, s, sizes)
@@ -96,26 +100,27 @@ func (r *run) listLayers(ctx context.Context, buckets lister, s *shard, sizes *s
 	return highest, nil
 }
 
-func (r *run) findAbsent(ctx context.Context, s *shard, sizes *scratch.Table) error {
+// eachSealed visits a shard's sealed layers that have objects, a page at a time.
+func eachSealed(s *shard, visit func([]schema.Layer) error) error {
 	const page = 1024
-	s.absent = r.space.NewTable()
-	rows, listing := schema.NewView(s.id, s.chosen.Rows), schema.NewView(s.id, sizes)
+	rows := schema.NewView(s.id, s.chosen.Rows)
 	for after := uint64(0); ; {
-		var layers, doubtful []schema.Layer
+		var layers []schema.Layer
 		layers, after = rows.Layers(after, page)
-		for _, l := range layers {
-			if l.State != schema.Sealed || l.Synthetic {
-				continue
-			}
-			if !isListedWhole(listing, l) {
-				doubtful = append(doubtful, l)
-			}
-		}
-		r.askAbout(ctx, s, doubtful)
-		if err := errors.Join(ctx.Err(), rows.Err(), listing.Err()); err != nil || after == 0 {
+		layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return l.State != schema.Sealed || l.Synthetic })
+		if err := errors.Join(visit(layers), rows.Err()); err != nil || after == 0 {
 			return err
 		}
 	}
+}
+
+func (r *run) findAbsent(ctx context.Context, s *shard, sizes *scratch.Table) error {
+	s.absent = r.space.NewTable()
+	listing := schema.NewView(s.id, sizes)
+	return eachSealed(s, func(layers []schema.Layer) error {
+		r.askAbout(ctx, s, slices.DeleteFunc(layers, func(l schema.Layer) bool { return isListedWhole(listing, l) }))
+		return errors.Join(ctx.Err(), listing.Err())
+	})
 }
 
 // askAbout looks for some layers one by one, since a listing may be short (I13). One about which the store gives

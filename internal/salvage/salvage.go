@@ -47,6 +47,8 @@ type Options struct {
 	// Disks are directories of the old nodes, and Database is the URL of their PostgreSQL. With To, their rows are not used.
 	Disks    []string
 	Database string
+	// Mirror is nil, or has the rows in place of the logs. No other source may then be given.
+	Mirror Mirror
 	// Revoked has credentials that the bucket may have forgotten.
 	Revoked []string
 	// RevokedHere has those that the node's own directory has noted, which may be of another repository.
@@ -119,6 +121,12 @@ func (p *Plan) Close() {
 }
 
 func (p *Plan) read(ctx context.Context) (err error) {
+	if p.Mirror != nil {
+		return p.readMirror(ctx)
+	}
+	if p.Store.UnfinishedSalvage() == store.MirrorSalvage {
+		return fmt.Errorf("%w: %w", ErrOptions, p.Store.CheckNoSalvage())
+	}
 	if p.backups, err = backup.List(ctx, p.Store); err != nil {
 		return err
 	}

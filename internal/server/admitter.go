@@ -81,7 +81,7 @@ func (d *admitter) admit(ctx context.Context, procedure string, header http.Head
 	switch procedure {
 	case api.AdminServiceCheckProcedure, api.AdminServiceDryRunMarkProcedure, api.AdminServiceBackUpShardProcedure,
 		api.AdminServiceSettleProcedure, api.AdminServiceAcceptLossProcedure, api.TenantServicePlanRetentionProcedure,
-		api.TenantServicePruneProcedure:
+		api.TenantServicePruneProcedure, api.AdminServiceFindMirrorBaseProcedure, api.AdminServiceReadMirrorPageProcedure:
 	default:
 		timeout := mux.TimeoutOf(procedure)
 		if deadline, set := ctx.Deadline(); !set || deadline.Sub(began) > timeout {

@@ -311,6 +311,7 @@ func (l *Local) GetCollector(ctx context.Context, req *api.GetCollectorRequest) 
 	status.Problems = append(status.Problems, l.stallProblems()...)
 	status.Problems = append(status.Problems, l.HorizonProblems(l.Collector.Clock.Wall())...)
 	status.Problems = append(status.Problems, l.DoubtProblems(&state)...)
+	l.describeMirrors(status)
 	if l.Detector != nil {
 		status.Problems = append(status.Problems, l.Detector.Problems()...)
 		status.Problems = append(status.Problems, l.Commands.Problems()...)

@@ -41,6 +41,9 @@ func (l *Layers) CheckNoSalvage() error {
 	if l.unfinished == "" {
 		return nil
 	}
+	if l.unfinished == MirrorSalvage {
+		return fmt.Errorf("%w: it is a mirror of repository %s; to start a cluster on it, run tidemark mirror promote", ErrForeign, l.repository)
+	}
 	return fmt.Errorf("%w: a salvage of repository %s is unfinished; wait for it, or run tidemark salvage again", ErrForeign, l.repository)
 }
 

@@ -59,6 +59,7 @@ func (a Archive) LoadBase(ctx context.Context, base Base, apply Apply) (engine.P
 }
 
 // Replay is the second half of Load. It takes rows from a point in a head's lineage to the head's end.
+// If apply refuses a batch, the point is the one before that batch.
 func (a Archive) Replay(ctx context.Context, h Head, from engine.Point, apply Apply) (engine.Point, error) {
 	if from.At.Index < h.Start.Index || from.At.Index > h.End.Index {
 		return engine.Point{}, fmt.Errorf("%w: it runs from %v to %v, and the rows are at %v", engine.ErrNotInLog, h.Start, h.End, from.At)
@@ -104,13 +105,12 @@ func (r *replayer) replay(name string, at engine.Position, entries []engine.Entr
 		if err != nil {
 			return r.archive.corrupt(name, "entry %d: %v", entry.At.Index, err)
 		}
+		if len(writes.Bytes()) > 0 {
+			if err := r.apply(writes); err != nil {
+				return err
+			}
+		}
 		r.point.At, r.point.Guard = entry.At, guard
-		if len(writes.Bytes()) == 0 {
-			continue
-		}
-		if err := r.apply(writes); err != nil {
-			return err
-		}
 	}
 	return nil
 }

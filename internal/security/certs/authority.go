@@ -67,8 +67,8 @@ type Order struct {
 
 func (o Order) check() error {
 	switch {
-	case !slices.Contains([]Role{Host, User, Admin, Node}, o.Role):
-		return fmt.Errorf("role: use %s, %s, %s or %s", Host, User, Admin, Node)
+	case !slices.Contains([]Role{Host, User, Admin, Node, Mirror}, o.Role):
+		return fmt.Errorf("role: use %s, %s, %s, %s or %s", Host, User, Admin, Node, Mirror)
 	case o.Name == "" || strings.ContainsAny(o.Name, "/ \t\n"):
 		return errors.New("name: give one with no slash and no space")
 	case o.Role == Host && strings.HasPrefix(o.Name, "key-"):

@@ -29,6 +29,8 @@ const (
 	User  Role = "user"
 	Admin Role = "admin"
 	Node  Role = "node"
+	// Mirror may read the catalog only as encrypted pages, and no layer.
+	Mirror Role = "mirror"
 )
 
 // An Identity is what a certificate or an API key says of its bearer.
@@ -54,7 +56,7 @@ const serialSize = 10
 // RenewWithin is how long before a credential's expiry we start to warn about it.
 const RenewWithin = 30 * 24 * time.Hour
 
-var idForm = regexp.MustCompile(`^(host|user|admin|node)-[0-9a-f]{20}$`)
+var idForm = regexp.MustCompile(`^(host|user|admin|node|mirror)-[0-9a-f]{20}$`)
 
 // IsID reports whether id has the form of a credential's ID.
 func IsID(id string) bool { return idForm.MatchString(id) }

@@ -120,7 +120,7 @@ func (g *Guard) Run(ctx context.Context) {
 }
 
 var (
-	everyone = []certs.Role{certs.Host, certs.User, certs.Admin, certs.Node}
+	everyone = []certs.Role{certs.Host, certs.User, certs.Admin, certs.Node, certs.Mirror}
 	admins   = []certs.Role{certs.Admin, certs.Node}
 	nodes    = []certs.Role{certs.Node}
 )
@@ -201,7 +201,7 @@ func (g *Guard) Protect(next http.Handler) http.Handler {
 	})
 }
 
-var ranks = map[certs.Role]limit.Rank{certs.Host: limit.Client, certs.User: limit.Client, certs.Admin: limit.Admin, certs.Node: limit.Peer}
+var ranks = map[certs.Role]limit.Rank{certs.Host: limit.Client, certs.User: limit.Client, certs.Mirror: limit.Client, certs.Admin: limit.Admin, certs.Node: limit.Peer}
 
 // allowRequest decides all that can be decided before the request's body is read.
 func (g *Guard) allowRequest(who *certs.Identity, req *http.Request) error {

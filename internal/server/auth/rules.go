@@ -115,6 +115,16 @@ var userRules = map[string]rule{
 	api.TenantServiceSetTrashProcedure:             ruleFor((*Guard).changesNamespace), // the shard lets only an admin shorten it
 }
 
+// mirrorRules show nothing of a tenant's but the sizes and checksums of layers.
+var mirrorRules = map[string]rule{
+	api.AdminServiceNoteMirrorProcedure:        always,
+	api.AdminServiceFindMirrorBaseProcedure:    always,
+	api.AdminServiceReadMirrorPageProcedure:    always,
+	api.RepositoryServiceGetTopologyProcedure:  always,
+	api.RepositoryServiceConfirmGroupProcedure: always,
+	api.AccessServiceGetCallerProcedure:        always,
+}
+
 // ruleOf returns the rule for a caller and a call, or nil if the caller may never make that call.
 func ruleOf(who *certs.Identity, procedure string) rule {
 	holds := who.Role == certs.Host || who.Role == certs.User && who.IsKey
@@ -132,6 +142,8 @@ func ruleOf(who *certs.Identity, procedure string) rule {
 		return hostRules[procedure]
 	case certs.User:
 		return userRules[procedure]
+	case certs.Mirror:
+		return mirrorRules[procedure]
 	}
 	return nil
 }

@@ -84,6 +84,11 @@ func (m metrics) shard(ctx context.Context, s sink, id ids.Shard) {
 	s.send(prometheus.CounterValue, "reclaimed_bytes_total", "The size of the layers that the store has deleted.", float64(c.DeletedBytes))
 	s.send(prometheus.CounterValue, "expired_snapshots_total", "Snapshots that retention has deleted.", float64(c.ExpiredSnapshots))
 	s.log(c.Ownership.GetLog())
+	for _, mirror := range c.Mirrors {
+		s := sink{s.to, prometheus.Labels{"mirror": mirror.Name}}
+		s.gauge("mirror_whole_timestamp_seconds", "The time as of which the mirror has the whole repository; 0 until its first copy has ended.", float64(mirror.WholeUnixMs)/1000)
+		s.gauge("mirror_lag_seconds", "The age of that time, or else how long ago the mirror began.", float64(mirror.LagMs)/1000)
+	}
 }
 
 // A sink takes metrics that have the same labels.

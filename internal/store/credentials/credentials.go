@@ -19,6 +19,9 @@ const (
 	RevokedPrefix = "tidemark/revoked/"
 )
 
+// Prefixes begin the keys of all records. No record ever changes.
+var Prefixes = []string{apiKeysPrefix, RevokedPrefix}
+
 // Records are those in a repository's first bucket.
 type Records struct{ bucket s3.Bucket }
 
