@@ -30,25 +30,28 @@ type checkedSnapshot struct {
 
 // A checkedLoad saves chains and forks, and deletes most of what it has saved soon after.
 type checkedLoad struct {
+	sdk  *client.Client
+	host *client.Host
+
 	mu        sync.Mutex
 	snapshots []*checkedSnapshot
 }
 
-func (c *checkedLoad) run(ctx context.Context, w *world, writer int) {
+func (c *checkedLoad) run(ctx context.Context, writer int) {
 	var last *checkedSnapshot
 	for ctx.Err() == nil {
 		parent := last
 		if parent == nil || len(parent.sums) > 6 || rand.N(4) == 0 {
 			parent = c.anyLive()
 		}
-		next, err := c.save(ctx, w, parent, fmt.Sprint("writer-", writer))
+		next, err := c.save(ctx, parent, fmt.Sprint("writer-", writer))
 		if err != nil {
 			last = nil // Its parent may have been deleted meanwhile.
 			continue
 		}
 		if last != nil && rand.N(8) != 0 {
 			c.note(&last.deleting)
-			if _, err := w.sdk.Raw().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: last.id}); err == nil {
+			if _, err := c.sdk.Raw().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: last.id}); err == nil {
 				c.note(&last.deleted)
 			}
 		}
@@ -75,12 +78,12 @@ func (c *checkedLoad) anyLive() *checkedSnapshot {
 	return &checkedSnapshot{}
 }
 
-func (c *checkedLoad) save(ctx context.Context, w *world, parent *checkedSnapshot, namespace string) (*checkedSnapshot, error) {
+func (c *checkedLoad) save(ctx context.Context, parent *checkedSnapshot, namespace string) (*checkedSnapshot, error) {
 	data := make([]byte, 1+rand.N(20_000))
 	for i := range data {
 		data[i] = byte(rand.N(256))
 	}
-	draft, err := w.host.AddLayers(ctx, parent.head, client.Bytes("disk", data))
+	draft, err := c.host.AddLayers(ctx, parent.head, client.Bytes("disk", data))
 	if err != nil {
 		return nil, err
 	}
@@ -120,12 +123,15 @@ func TestAMirrorOutlivesTheFirstSite(t *testing.T) {
 	t.Parallel()
 	w := startFirstSite(t, local.Options{Nodes: 3, Shards: 3, Stores: 2, Configure: func(_ int, c *config.Node) { c.Log.BaseEvery = 3 * time.Second }})
 	m := withMirror(w, local.Options{Nodes: 3}, time.Second)
-	var load checkedLoad
+	// Its last requests are never answered, so it has a client that need not close cleanly.
+	sdk, err := client.New(client.Config{Nodes: w.cluster.File().URLs()})
+	w.check(err)
+	load := checkedLoad{sdk: sdk, host: sdk.Host(w.host.ID())}
 	var writers sync.WaitGroup
 	loading, stopLoad := context.WithCancel(w.ctx)
 	defer stopLoad()
 	for writer := range 4 {
-		writers.Go(func() { load.run(loading, w, writer) })
+		writers.Go(func() { load.run(loading, writer) })
 	}
 	processes := []*mirrorProcess{m.startMirror(), m.startMirror()}
 	m.awaitWhole()
@@ -149,6 +155,7 @@ func TestAMirrorOutlivesTheFirstSite(t *testing.T) {
 	time.Sleep(rand.N(time.Second))
 	m.destroyFirstSite()
 	stopLoad()
+	_ = sdk.Close(loading)
 	writers.Wait()
 
 	second, at := m.promote()

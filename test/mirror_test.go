@@ -42,7 +42,7 @@ func TestAMirrorIsPromotedAndMirroredBack(t *testing.T) {
 	image := make([]byte, 40<<20)
 	rand.Read(image)
 	w.check(os.WriteFile(filepath.Join(dir, "disk"), image, 0o600))
-	w.cli(0, "push", "disk="+filepath.Join(dir, "disk"), "--name", "base:1")
+	w.cli(0, "name", "set", "base:1", w.cli(0, "push", "disk="+filepath.Join(dir, "disk")))
 	w.cli(0, "sandbox", "create", "default/box", "base:1")
 	stolen := w.issue(certs.Order{Role: certs.Host, Name: "stolen"})
 	w.revoke(stolen)
@@ -72,6 +72,8 @@ func TestAMirrorIsPromotedAndMirroredBack(t *testing.T) {
 	w.expect(len(revoked) == 1, revoked)
 
 	// Each site now deletes what the other keeps, and neither issues an ID of the other's.
+	w.cli(0, "mirror", "forget", m.settings.To[0].Place())
+	w.expect(m.mirrorStatus().Name == "", "a mirror that is still shown")
 	second.cli(0, "fsck")
 	second.cli(0, "gc", "resume", "--restored", "--yes")
 	w.delete(kept[0])
@@ -84,8 +86,6 @@ func TestAMirrorIsPromotedAndMirroredBack(t *testing.T) {
 	for shard := range here {
 		w.expect(here[shard].layers[0].Id < there[shard].layers[0].Id, "IDs that the first site could reach")
 	}
-	w.cli(0, "mirror", "forget", m.settings.To[0].Place())
-	w.expect(m.mirrorStatus().Name == "", "a mirror that is still shown")
 
 	back := withMirror(second, local.Options{Nodes: 1}, 0)
 	back.settings.From = m.settings.To

@@ -70,7 +70,7 @@ for it. It changes nothing in the mirror's buckets. A process that still runs ad
 			known = known || reply.WasKnown
 		}
 		if !known {
-			return api.Errorf(api.NotFound, "the cluster knows no mirror %q; tidemark status has their names", args[0])
+			return fmt.Errorf("%w: the cluster knows no mirror %q; tidemark status has their names", api.NotFound, args[0])
 		}
 		return nil
 	})

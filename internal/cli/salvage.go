@@ -89,6 +89,9 @@ func parsePoint(text string) (time.Time, error) {
 
 func (r *remote) salvage(cmd *cobra.Command, o salvage.Options) error {
 	ctx := cmd.Context()
+	if o.Store.UnfinishedSalvage() == store.MirrorSalvage {
+		return fmt.Errorf("%w: %w", ErrUsage, o.Store.CheckNoSalvage())
+	}
 	if err := store.Patiently(ctx, func() error { return o.Store.Check(ctx) }); err != nil {
 		return err
 	}

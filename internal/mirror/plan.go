@@ -107,7 +107,8 @@ type reading struct {
 }
 
 func (p *Process) readClock(ctx context.Context, r record, shard ids.Shard) (reading, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	const timeout = 15 * time.Second // A later answer would only give the round an old time.
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	sent := time.Now()
 	reply, err := p.Cluster.NoteMirror(ctx, &api.NoteMirrorRequest{Shard: uint32(shard)})

@@ -70,12 +70,12 @@ func (p *Process) Run(ctx context.Context) error {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	defer func() { p.work.stop() }()
 	p.crew, p.wake = newCrew(p.to), make(chan struct{}, 1)
 	tasks.Go(func() { p.crew.run(ctx, p.notify) })
-	tasks.Go(func() { p.keepReclaiming(ctx) })
+	tasks.Go(func() { cancel(p.keepReclaiming(ctx)) })
 	for ctx.Err() == nil {
 		r, pause, err := p.step(ctx)
 		switch {
@@ -93,6 +93,9 @@ func (p *Process) Run(ctx context.Context) error {
 		case <-p.wake:
 		case <-ctx.Done():
 		}
+	}
+	if errors.Is(context.Cause(ctx), ErrPromoted) {
+		return ErrPromoted
 	}
 	return nil
 }
@@ -223,19 +226,24 @@ func (p *Process) doJob(ctx context.Context, round roundRef, job int) error {
 	return p.to.createJSON(ctx, round.name(doneName(job, len(result.Missed) > 0)), result)
 }
 
-func (p *Process) keepReclaiming(ctx context.Context) {
+// keepReclaiming also notices a promotion while the plan waits for a first site that is gone.
+func (p *Process) keepReclaiming(ctx context.Context) error {
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		pause = min(max(p.Config.Delay/20, p.Config.Every), time.Minute)
 		if !p.crew.owns(0) {
 			continue
 		}
 		more, err := p.reclaim(ctx)
-		if err != nil && ctx.Err() == nil {
+		switch {
+		case errors.Is(err, ErrPromoted):
+			return err
+		case err != nil && ctx.Err() == nil:
 			p.Log.Warn("could not reclaim the mirror's storage, and will try again", "error", err)
-		} else if more {
+		case more:
 			pause = 0
 		}
 	}
+	return nil
 }
 
 // report tells the cluster and the log how far the mirror is. The record is zero if it could not be read.

@@ -22,7 +22,10 @@ func (p *Process) reclaim(ctx context.Context) (more bool, _ error) {
 	// A DELETE is dated from before the record that allows it, so the store refuses one that comes much later (M6).
 	ctx = s3.WithSigningDate(pace.As(ctx, pace.Deletion), time.Now().Add(-max(p.to.all[0].ClockOffset(), 0)))
 	r, err := p.to.readRecord(ctx)
-	if err != nil || r.Promoted || r.Round.Number == 0 {
+	switch {
+	case r.Promoted:
+		return false, ErrPromoted
+	case err != nil, r.Round.Number == 0:
 		return false, err
 	}
 	var present plan

@@ -124,9 +124,6 @@ func (p *Plan) read(ctx context.Context) (err error) {
 	if p.Mirror != nil {
 		return p.readMirror(ctx)
 	}
-	if p.Store.UnfinishedSalvage() == store.MirrorSalvage {
-		return fmt.Errorf("%w: %w", ErrOptions, p.Store.CheckNoSalvage())
-	}
 	if p.backups, err = backup.List(ctx, p.Store); err != nil {
 		return err
 	}

@@ -71,6 +71,10 @@ func Check(model, changed string) Result {
 		return explore(intent{}, intentNext, func(intent) bool { return true })
 	case "numbered":
 		return explore(numbered{}, numberedNext, func(numbered) bool { return true })
+	case "mirror":
+		return explore(newMirror(), mirrorNext, mirrorClean)
+	case "cut":
+		return explore(cut{}, cutNext, func(cut) bool { return true })
 	case "group":
 		return explore(group{}, groupNext, func(group) bool { return true })
 	case "block":
