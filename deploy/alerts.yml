@@ -82,7 +82,7 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} has the problem {{ $labels.kind }}; tidemark status says what to do."
       - alert: TidemarkShardHasProblem
-        expr: max by (job, shard, kind) (tidemark_shard_problem{kind!~"agent_.*"}) > 0
+        expr: max by (job, shard, kind) (tidemark_shard_problem{kind!~"agent_.*|mirror_behind"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -102,6 +102,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} cannot ship its log to the bucket, so it publishes and deletes nothing."
+      - alert: TidemarkMirrorIsBehind
+        expr: max by (job, mirror) (tidemark_mirror_lag_seconds) > 300
+        labels: {severity: critical}
+        annotations:
+          summary: "The mirror {{ $labels.mirror }} lacks more than the last five minutes; tidemark status says why."
       - alert: TidemarkBaseIsOld
         expr: time() - max by (job, shard) (tidemark_log_base_timestamp_seconds) > 2 * max by (job, shard) (tidemark_log_base_every_seconds)
         for: 30m

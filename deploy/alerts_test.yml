@@ -39,6 +39,8 @@ tests:
       - {series: 'tidemark_log_base_every_seconds{shard="1"}', values: 600+0x70}
       - {series: 'tidemark_log_base_timestamp_seconds{shard="0"}', values: 0+50x70}
       - {series: 'tidemark_log_base_timestamp_seconds{shard="1"}', values: 0+0x70}
+      - {series: 'tidemark_mirror_lag_seconds{mirror="a"}', values: 7+0x70}
+      - {series: 'tidemark_mirror_lag_seconds{mirror="b"}', values: 0+60x70}
     promql_expr_test:
       - expr: count by (alertname, shard, method) (ALERTS{alertstate="firing"})
         eval_time: 4m
@@ -60,6 +62,7 @@ tests:
           - {value: 1, labels: '{alertname="TidemarkReplicaNotReady", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkLogLags", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkBaseIsOld", shard="1"}'}
+          - {value: 1, labels: '{alertname="TidemarkMirrorIsBehind"}'}
           - {value: 1, labels: '{alertname="TidemarkNodeHasProblem"}'}
           - {value: 1, labels: '{alertname="TidemarkAgentHasProblem"}'}
           - {value: 1, labels: '{alertname="TidemarkShardHasProblem", shard="1"}'}

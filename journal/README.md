@@ -48,7 +48,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 ## Recovery
 
 - [Backup and restore](backup.md)
-- [A mirror in another region](mirror.md): a design, not yet built.
+- [A mirror in another region](mirror.md)
 - [Shipping the log](shipping-the-log.md)
 - [Forced starts](forced-start.md)
 - [Cold starts, and a majority of lost disks](cold-starts.md)

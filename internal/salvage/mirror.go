@@ -72,7 +72,7 @@ func (p *Plan) Rehearse(ctx context.Context, absent func(context.Context, []sche
 				bytes.Add(l.Spec.Size)
 			}
 			for _, l := range lost {
-				p.Report(fmt.Sprintf("layer %v is missing or damaged", l.ID))
+				p.Report(fmt.Sprintf("layer %v is missing or damaged: %s", l.ID, p.Store.Key(l.ID)))
 				s.absent.Put(schema.LayerKey(l.ID.Serial), schema.Encode(&schema.Finding{Size: l.Spec.Size}))
 			}
 			layers.Add(int64(len(sealed)))
