@@ -46,7 +46,7 @@ func (p *Plan) Carry(ctx context.Context) (undo time.Time, _ error) {
 	if err != nil {
 		return undo, err
 	}
-	if !p.EvenIfRunning && p.Mirror == nil {
+	if !p.EvenIfRunning {
 		if err := p.checkStopped(ctx); err != nil {
 			return undo, err
 		}

@@ -24,6 +24,7 @@ type Mirror interface {
 }
 
 func (p *Plan) readMirror(ctx context.Context) error {
+	p.EvenIfRunning = true // No node can have started on a mirror.
 	if p.Node.ShardsUnset {
 		p.Node.Shards = max(p.Node.Shards, p.Store.FoundedShards())
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/mirror/page"
 	"github.com/tidemark/tidemark/internal/ownership"
@@ -50,27 +52,18 @@ func (l *Local) noteMirror(ctx context.Context, req *api.NoteMirrorRequest) (*ap
 		}
 		reply.WasKnown = tx.Has(schema.MirrorKey(status.Name))
 		if req.Forget {
-			tx.DeleteRow(schema.MirrorKey(status.Name))
+			registry.ForgetMirror(tx, status.Name)
 			return reply, nil
 		}
-		if reply.WasKnown { // Only the first is shipped at once, so that no recovery forgets to expect the mirror.
-			tx.Housekeeping()
-		}
-		return reply, changeMirror(tx, status.Name, func(m *schema.Mirror) {
-			m.HeardAt, m.WholeAt, m.Problem = tx.Date(), status.WholeUnixMs, status.Problem
-		})
+		return reply, explainMirrors(registry.NoteMirror(tx, status.Name, status.WholeUnixMs, status.Problem))
 	})
 }
 
-func changeMirror(tx *catalog.Tx, name string, change func(*schema.Mirror)) error {
-	m := schema.Mirror{BeganAt: tx.Date()}
-	known := tx.Get(schema.MirrorKey(name), &m)
-	if !known && len(tx.Mirrors()) >= schema.MaxMirrors {
-		return api.Errorf(api.InvalidArgument, "the repository already has %d mirrors; end one with tidemark mirror forget", schema.MaxMirrors)
+func explainMirrors(err error) error {
+	if errors.Is(err, registry.ErrTooManyMirrors) {
+		return api.Errorf(api.InvalidArgument, "%v", err)
 	}
-	change(&m)
-	tx.PutRow(schema.MirrorKey(name), &m)
-	return nil
+	return err
 }
 
 // shippedLog returns a log that has all which was acknowledged before the call.
@@ -118,21 +111,11 @@ func (l *Local) readMirrorPage(ctx context.Context, req *api.ReadMirrorPageReque
 	case reply.Broken != "": // The place may be from a group that has deposed this one.
 		return reply, l.Owner.Confirm(ctx)
 	case reply.Arrived:
-		return reply, l.keepForMirror(ctx, req, cmp.Or(counter, log.Head.Counter))
+		return arbiter.Decide(ctx, l.Arbiter, arbiter.Background, func(tx *catalog.Tx) (*api.MirrorPage, error) {
+			return reply, explainMirrors(registry.KeepForMirror(tx, req.Mirror, cmp.Or(counter, log.Head.Counter), req.BeforeUnixMs))
+		})
 	}
 	return reply, nil
-}
-
-// keepForMirror puts off deleting what is condemned after a page. The grace runs from the page's time, so no layer waits any longer.
-func (l *Local) keepForMirror(ctx context.Context, req *api.ReadMirrorPageRequest, from uint64) error {
-	_, err := arbiter.Decide(ctx, l.Arbiter, arbiter.Background, func(tx *catalog.Tx) (struct{}, error) {
-		tx.Housekeeping()
-		age := max(tx.Date()-req.BeforeUnixMs, 0)
-		return struct{}{}, changeMirror(tx, req.Mirror, func(m *schema.Mirror) {
-			m.KeepFrom, m.KeepUntil = from, tx.Env.Now-age+schema.MirrorGrace.Milliseconds()
-		})
-	})
-	return err
 }
 
 // describeMirrors adds the mirrors to shard 0's status.
