@@ -894,6 +894,7 @@ type LogStatus struct {
 	SegmentPuts   int64 `protobuf:"varint,10,opt,name=segment_puts,json=segmentPuts,proto3" json:"segment_puts,omitempty"`
 	BasePuts      int64 `protobuf:"varint,11,opt,name=base_puts,json=basePuts,proto3" json:"base_puts,omitempty"`
 	PutBytes      int64 `protobuf:"varint,12,opt,name=put_bytes,json=putBytes,proto3" json:"put_bytes,omitempty"`
+	IncrementPuts int64 `protobuf:"varint,45,opt,name=increment_puts,json=incrementPuts,proto3" json:"increment_puts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1009,13 @@ func (x *LogStatus) GetBasePuts() int64 {
 func (x *LogStatus) GetPutBytes() int64 {
 	if x != nil {
 		return x.PutBytes
+	}
+	return 0
+}
+
+func (x *LogStatus) GetIncrementPuts() int64 {
+	if x != nil {
+		return x.IncrementPuts
 	}
 	return 0
 }
@@ -2339,7 +2347,7 @@ const file_admin_proto_rawDesc = "" +
 	"\arecords\x18\x02 \x03(\tR\arecords\x12\x16\n" +
 	"\x06shards\x18\x03 \x01(\rR\x06shards\x12.\n" +
 	"\aproblem\x18\x04 \x01(\v2\x14.tidemark.v1.ProblemR\aproblem\x12(\n" +
-	"\x03log\x18] \x01(\v2\x16.tidemark.v1.LogStatusR\x03logJ\x04\b\x05\x10\x06\"\x8f\x03\n" +
+	"\x03log\x18] \x01(\v2\x16.tidemark.v1.LogStatusR\x03logJ\x04\b\x05\x10\x06\"\xb6\x03\n" +
 	"\tLogStatus\x12#\n" +
 	"\rshipped_index\x18\x01 \x01(\x04R\fshippedIndex\x12+\n" +
 	"\x11unshipped_entries\x18\x02 \x01(\x04R\x10unshippedEntries\x12\x15\n" +
@@ -2356,7 +2364,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fsegment_puts\x18\n" +
 	" \x01(\x03R\vsegmentPuts\x12\x1b\n" +
 	"\tbase_puts\x18\v \x01(\x03R\bbasePuts\x12\x1b\n" +
-	"\tput_bytes\x18\f \x01(\x03R\bputBytes\"\xb0\x01\n" +
+	"\tput_bytes\x18\f \x01(\x03R\bputBytes\x12%\n" +
+	"\x0eincrement_puts\x18- \x01(\x03R\rincrementPuts\"\xb0\x01\n" +
 	"\x06Losses\x12%\n" +
 	"\x0emissing_layers\x18\x01 \x01(\x03R\rmissingLayers\x12/\n" +
 	"\x13unaccounted_objects\x18\x02 \x01(\x03R\x12unaccountedObjects\x12+\n" +

@@ -8,8 +8,8 @@ import (
 
 // Log has the settings of the shards' logs in the bucket. A zero stands for the default.
 type Log struct {
-	// Spacing is the longest that a busy shard lets calls wait, so that one write of its head serves more of them (P2).
-	// It trades the time of a publish against the bill for PUTs. See journal/shipping-the-log.md.
+	// Spacing is the longest that a busy shard lets calls wait, so that one write to its log serves more of them (P2).
+	// It trades the time of a publish against the bill for PUTs. See journal/increments.md.
 	Spacing time.Duration `toml:"spacing,omitzero"`
 	// BaseEvery is how often a shard's rows are copied to the bucket, unless its log outgrows them sooner.
 	BaseEvery time.Duration `toml:"base_every,omitzero"`
@@ -20,7 +20,7 @@ type Log struct {
 // OrDefaults returns the settings with no zero among them.
 func (l Log) OrDefaults() Log {
 	const day = 24 * time.Hour
-	return Log{Spacing: cmp.Or(l.Spacing, 20*time.Millisecond), BaseEvery: cmp.Or(l.BaseEvery, day), Keep: cmp.Or(l.Keep, 7*day)}
+	return Log{Spacing: cmp.Or(l.Spacing, 10*time.Millisecond), BaseEvery: cmp.Or(l.BaseEvery, day), Keep: cmp.Or(l.Keep, 7*day)}
 }
 
 func (l Log) check() error {

@@ -118,6 +118,7 @@ func isFinal(err error) bool {
 // no unshipped stamp, which would hold up the pins of that row until the outage ends.
 func (o *Owner) recordFor(tx *catalog.Tx, stamp uint64) recovery.RecordWrite {
 	o.shipped.Store(tx.State.Shipping.Below) // An earlier epoch may have committed this.
+	o.shards.Store(int64(tx.State.Shards))
 	o.group.Store(tx.State.Doubt.Group)
 	if tx.WaitsForRoom && !tx.StandsInOutage && o.LacksRoom != nil {
 		if err := o.LacksRoom(); err != nil {
@@ -181,7 +182,7 @@ func newAttempt() *Attempt { return &Attempt{ended: make(chan struct{})} }
 // failuresOfAnOutage is how many attempts must fail in a row before answers stop waiting for the next.
 const failuresOfAnOutage = 2
 
-// endAttempt wakes the answers that are waiting. The caller has locked mu.
+// endAttempt is told how each try at the head has ended, and wakes the answers that are waiting. The caller has locked mu.
 func (o *Owner) endAttempt(err error) {
 	o.failures++
 	if err == nil {
@@ -190,6 +191,10 @@ func (o *Owner) endAttempt(err error) {
 	} else if o.failures >= failuresOfAnOutage {
 		o.outage.Store(&err)
 	}
+	o.wakeAnswers(err)
+}
+
+func (o *Owner) wakeAnswers(err error) {
 	o.attempt.err = err
 	close(o.attempt.ended)
 	o.attempt = newAttempt()
@@ -220,18 +225,9 @@ func (o *Owner) AwaitAttempt(ctx context.Context, next *Attempt) error {
 	return nil
 }
 
-// askFor is need, and also wakes the task that writes.
-func (o *Owner) askFor(record recovery.RecordWrite) *Attempt {
-	next := o.need(record)
-	if next != nil {
-		o.asked.Notify()
-	}
-	return next
-}
-
-// need asks for a record to be written, and returns the attempt to wait for. It returns nil if that
+// askFor asks for a record to be written, and returns the attempt to wait for. It returns nil if that
 // record or a later one has been written.
-func (o *Owner) need(record recovery.RecordWrite) *Attempt {
+func (o *Owner) askFor(record recovery.RecordWrite) *Attempt {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if record.Number <= o.written {
@@ -248,6 +244,11 @@ func (o *Owner) need(record recovery.RecordWrite) *Attempt {
 	if record.Number > o.needed.Number {
 		o.needed = record
 	}
+	if !o.awaitsIncrement() {
+		o.asked.Notify()
+	} else if record.Number > o.chain.tip.Number {
+		o.increments.Notify()
+	}
 	return o.attempt
 }
 
@@ -257,7 +258,11 @@ func (o *Owner) need(record recovery.RecordWrite) *Attempt {
 func (o *Owner) noteShipped(ctx context.Context, record recovery.RecordWrite) error {
 	replicated := o.Voters != nil && o.Voters() > 1
 	if record.Complete && !replicated {
-		o.unnoted.Store(&record)
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if known := o.unnoted.Load(); known == nil || known.Number < record.Number {
+			o.unnoted.Store(&record)
+		}
 		return nil
 	}
 	_, err := decideInTime(ctx, o, func(tx *catalog.Tx) (struct{}, error) {

@@ -79,7 +79,8 @@ func (o *Owner) replaceHead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return o.write(ctx, read, write, false)
+	_, err = o.write(ctx, read, write, false)
+	return err
 }
 
 // watchFurther asks for a whole round once the further buckets answer again. It is a task of its own, so that no answer waits for one that hangs.

@@ -83,7 +83,7 @@ func (o *Owner) needsRound() bool {
 		return true
 	}
 	// The shard's layers are in the further buckets too, and only an old record betrays an old copy of one (I15).
-	behindHead := o.everywhere.Number < o.written
+	behindHead := o.everywhere.Number < o.chain.inHead
 	return behindHead && o.Clock.Monotonic()-o.triedAt >= lazyPeriods*o.Period
 }
 
@@ -127,7 +127,7 @@ func (o *Owner) lag(state *schema.State) time.Duration {
 	return max(min(lag, usual), lag-o.mayStayUnshipped(state)+usual)
 }
 
-// prepareHead commits a record, which is then written as if an answer needed it.
+// prepareHead commits a record, which is then written to the head as if an answer needed it.
 func (o *Owner) prepareHead(ctx context.Context) error {
 	record, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) {
 		if written := o.unnoted.Load(); written != nil {
@@ -135,10 +135,14 @@ func (o *Owner) prepareHead(ctx context.Context) error {
 		}
 		return recovery.RecordForAnswer(tx, o.writer(), tx.State.NextSerial()), nil
 	})
-	if err == nil {
-		o.need(record)
+	if err != nil {
+		return err
 	}
-	return err
+	o.askFor(record)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.mustHead = max(o.mustHead, record.Number)
+	return nil
 }
 
 // recordsAreUnchanged reads the records, and reports whether they are what this epoch last wrote. If not, a round finds out why.

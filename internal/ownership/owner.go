@@ -82,6 +82,8 @@ type Options struct {
 	Spacing time.Duration
 	// AnswerSpacing is the longest time between two writes for which answers wait (P2).
 	AnswerSpacing time.Duration
+	// Overlap is how many increments may be on their way. With 0, or with no Shipper, answers wait for heads.
+	Overlap int
 	// WaitsForStore reports whether answers wait until a record names their commits. It is called
 	// in decisions, so it must not block.
 	WaitsForStore func() bool
@@ -123,6 +125,8 @@ type Options struct {
 type Owner struct {
 	Options
 	asked, claims task.Notifier
+	increments    task.Notifier
+	shards        atomic.Int64  // how many the repository has
 	writes        task.Notifier // a round has written a record
 	furtherFailed task.Notifier
 	furtherOutage atomic.Pointer[error]                // further.failure, once that has lasted
@@ -165,8 +169,9 @@ type Owner struct {
 	urgent           uint64               // that of the latest which must not wait for nextWrite
 	vouched          uint64               // that of the latest after whose commit the records were read, and were unchanged
 	final            recovery.RecordWrite // the first final record of this epoch that was committed
-	written          uint64               // the number of the latest record that this epoch has put in the head
-	inBucket         []store.Record       // what the buckets then had, unless a write has failed since
+	written          uint64               // the number of the latest record that this epoch has shipped, and noted as that
+	mustHead         uint64               // that of the latest for which an increment will not do
+	inBucket         []store.Record       // what the buckets had after the last head, unless a write has failed since
 	headAt           time.Duration        // when that write began
 	headAdmitsOthers bool                 // the flag of the last head that was written
 	everywhere       recovery.RecordWrite // the latest record that this epoch has put in every bucket
@@ -175,15 +180,24 @@ type Owner struct {
 	writingSince     *time.Duration       // when the first write began since the last that succeeded, or nil
 	attempt          *Attempt             // the write that ends next
 	failures         int                  // how many attempts have failed since the last that succeeded
+
+	chain             chain
+	sending           int           // how many increments are on their way
+	incrementAt       time.Duration // when the last one began
+	noIncrementsUntil time.Duration // one has failed
 }
 
 // New returns an owner that does nothing until its tasks run.
 func New(opts Options) *Owner {
 	opts.FirstBlock = max(opts.FirstBlock, 1)
+	if opts.Shipper == nil {
+		opts.Overlap = 0
+	}
 	now := opts.Clock.Monotonic()
 	return &Owner{
 		Options: opts, writtenAt: now, shippedAt: now, attempt: newAttempt(),
-		asked: task.NewNotifier(), claims: task.NewNotifier(), writes: task.NewNotifier(), furtherFailed: task.NewNotifier(),
+		asked: task.NewNotifier(), claims: task.NewNotifier(), increments: task.NewNotifier(),
+		writes: task.NewNotifier(), furtherFailed: task.NewNotifier(),
 	}
 }
 
@@ -196,6 +210,9 @@ func (o *Owner) Tasks() []task.Task {
 	}
 	if o.Shipper != nil {
 		tasks = append(tasks, o.Shipper.Tasks(o.Ask)...)
+	}
+	for range o.Overlap {
+		tasks = append(tasks, task.Task{Name: "write an increment of the log", Step: o.writeIncrement, Notifier: o.increments})
 	}
 	if o.ReadHead != nil && o.Store.Buckets() > 1 {
 		tasks = append(tasks, task.Task{Name: "watch the further buckets", Step: o.watchFurther, Notifier: o.furtherFailed})
@@ -323,7 +340,7 @@ func (o *Owner) read(ctx context.Context, fromStore func(context.Context, ids.Sh
 	defer cancel()
 	confirmed := o.Arbiter.Committed().State().Ownership.Written
 	o.mu.Lock()
-	written, inHead := max(confirmed, o.everywhere.Number), o.written
+	written, inHead := max(confirmed, o.everywhere.Number), o.chain.inHead
 	o.mu.Unlock()
 	wait := o.Arbiter.Committed().State().Ownership.Wait
 	waited := o.timeWaited(wait)
@@ -350,6 +367,14 @@ func (o *Owner) replaceRecords(ctx context.Context) (recovery.RecordWrite, error
 	if err := o.refuseSecondFounding(ctx, read); err != nil {
 		return recovery.RecordWrite{}, err
 	}
+	followed, err := o.followChain(ctx, read)
+	if err != nil {
+		return recovery.RecordWrite{}, err
+	}
+	if followed.Len() > 0 {
+		reading.Values = slices.Clone(reading.Values)
+		reading.Values[reading.LogBucket] = followed.Record
+	}
 	write, err := decideInTime(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) { return recovery.JudgeRecords(tx, reading) })
 	o.noteStaleness(read, reading, err)
 	o.claims.Notify() // A claim may be waiting for this verdict.
@@ -359,10 +384,10 @@ func (o *Owner) replaceRecords(ctx context.Context) (recovery.RecordWrite, error
 	if err != nil {
 		return recovery.RecordWrite{}, err
 	}
-	if err := o.write(ctx, read, write, true); err != nil {
+	if err := o.endChain(ctx, followed); err != nil {
 		return recovery.RecordWrite{}, err
 	}
-	return write, nil
+	return o.write(ctx, read, write, true)
 }
 
 // confirmLatest notes the latest offered record as written, once other nodes have found it. That can take

@@ -23,7 +23,7 @@ func (o *Owner) describeLog(reply *api.Ownership, state schema.State) {
 		ShippedIndex: log.Shipped.Index,
 		BaseUnixMs:   log.Base.Taken, BaseIndex: log.Base.At.Index, BaseRows: log.Base.Rows, BaseBytes: log.Base.Stored,
 		BaseEveryMs: o.Shipper.BaseEvery.Milliseconds(),
-		HeadPuts:    log.Puts.Heads, SegmentPuts: log.Puts.Segments, BasePuts: log.Puts.Bases, PutBytes: log.Puts.Bytes,
+		HeadPuts:    log.Puts.Heads, IncrementPuts: log.Puts.Increments, SegmentPuts: log.Puts.Segments, BasePuts: log.Puts.Bases, PutBytes: log.Puts.Bytes,
 	}
 	if log.Shipped.Index != 0 {
 		reply.Log.UnshippedEntries = max(log.Committed.Index, log.Shipped.Index) - log.Shipped.Index

@@ -13,21 +13,28 @@ import (
 // spacingPerCaller is how much longer the next write waits for each further caller that the last has served (P2).
 const spacingPerCaller = 50 * time.Millisecond
 
-// writeForAnswers writes the latest record that an answer needs, and so serves all who wait. Unless that is
+// writeForAnswers writes the latest record that an answer needs, and so serves all who wait, unless increments do. Unless that record is
 // final, it goes only into the head. Its condition is that the head is still this epoch's last write, so it needs no read and no
 // commit. If that fails, a whole round finds out why.
 func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (time.Duration, error) {
 	o.mu.Lock()
-	needed := o.needed
-	mustWrite := o.mustWrite > o.written
-	waiting := mustWrite || needed.Number > max(o.written, o.vouched)
-	due := waiting && o.failure == nil
-	inBucket := o.inBucket
+	needed, inBucket, failing := o.needed, o.inBucket, o.failure != nil
+	untilHead := o.untilHeadIsDue()
+	wantsHead := o.mustHead > o.chain.inHead || untilHead <= 0
+	mustWrite := o.mustWrite > o.written || wantsHead
+	waiting := needed.Number > max(o.written, o.vouched) || mustWrite
+	leftToIncrements := o.awaitsIncrement() && !wantsHead
 	untilWrite := o.nextWrite - o.Clock.Monotonic()
-	urgent := o.urgent > max(o.written, o.vouched)
+	urgent := o.urgent > max(o.written, o.vouched) || wantsHead
 	o.mu.Unlock()
-	if !due {
+	if failing {
 		return untilRound, nil
+	}
+	if leftToIncrements {
+		o.increments.Notify()
+	}
+	if !waiting || leftToIncrements {
+		return min(untilRound, untilHead), nil
 	}
 	if untilWrite > 0 && !urgent {
 		return min(untilRound, untilWrite), nil
@@ -40,7 +47,7 @@ func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (
 		return 0, nil
 	}
 	if mustWrite && inBucket != nil {
-		err := o.write(ctx, inBucket, needed, needed.Final || len(inBucket) == 1)
+		_, err := o.write(ctx, inBucket, needed, needed.Final || len(inBucket) == 1)
 		if err == nil {
 			return 0, nil
 		}
@@ -48,27 +55,36 @@ func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (
 	return o.runRound(ctx)
 }
 
-// write replaces the head, or the records everywhere, on condition that they are still the old ones. The record has been
-// committed, so the head that carries it has every entry up to that commit.
-func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.RecordWrite, everywhere bool) error {
+// write replaces the head, or the records everywhere, on condition that they are still the old ones. It writes a given record or a
+// later one, and returns that. The record has been committed, so the head that carries it has every entry up to that commit.
+func (o *Owner) write(ctx context.Context, old []store.Record, atLeast recovery.RecordWrite, everywhere bool) (recovery.RecordWrite, error) {
 	began := o.Clock.Monotonic()
 	o.noteWriting(began)
+	record := o.recordForHead(atLeast)
 	written, err := o.ship(ctx, old, record.Record, everywhere)
 	if err != nil {
-		return err
+		return recovery.RecordWrite{}, err
 	}
 	if slices.ContainsFunc(written, func(r store.Record) bool { return r.Data == nil }) {
 		written = nil // Only the head was read (G23), so the next write needs a round.
 	}
 	if err := o.noteShipped(ctx, record); err != nil {
-		return err
+		return recovery.RecordWrite{}, err
 	}
+	o.noteHead(record, written, began, everywhere)
+	return record, o.releaseAnswers(ctx) // Increments may have waited for this head, because one before them has failed.
+}
+
+func (o *Owner) noteHead(record recovery.RecordWrite, written []store.Record, began time.Duration, everywhere bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if record.Number > o.written {
-		o.nextWrite = began + o.spacingAfter(record.Record)
-		o.written, o.inBucket = record.Number, written
-		o.headAt, o.shippedAt = began, began
+		o.nextWrite = max(o.nextWrite, began+o.spacingAfter(record.Record, o.written))
+		o.written, o.shippedAt = record.Number, max(o.shippedAt, began)
+	}
+	if record.Number > o.chain.inHead {
+		o.inBucket, o.headAt = written, began
+		o.chain.headAccepted(record)
 		o.renewLease(record)
 	}
 	if everywhere && record.Number > o.everywhere.Number {
@@ -76,7 +92,6 @@ func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.R
 	}
 	o.writingSince = nil
 	o.endAttempt(nil)
-	return nil
 }
 
 // stallAfter is how long the writes of a head may fail or hang before the shard counts as stalled.
@@ -103,12 +118,12 @@ func (o *Owner) Stalled() bool {
 	return o.writingSince != nil && o.Clock.Monotonic()-*o.writingSince > stallAfter
 }
 
-// spacingAfter applies P2 to a write that has just succeeded. The caller has locked mu.
-func (o *Owner) spacingAfter(record recovery.Record) time.Duration {
-	if record.Complete || o.written == 0 { // Under a complete record, pins wait too.
+// spacingAfter applies P2 to the write of a record, given the number of the one before it.
+func (o *Owner) spacingAfter(record recovery.Record, previous uint64) time.Duration {
+	if record.Complete || previous == 0 { // Under a complete record, pins wait too.
 		return 0
 	}
-	callers := record.Number - o.written // each has prepared a record of its own
+	callers := record.Number - previous // each has prepared a record of its own
 	return min(time.Duration(callers-1)*spacingPerCaller, o.AnswerSpacing)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/mend"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -142,9 +143,11 @@ func (r *run) fence(ctx context.Context, s *shard) (changed bool, err error) {
 		}
 		own := store.LogBucket(s.id, len(records))
 		changed = changed || records[own].Head != nil && records[own].Version != s.seen[own].Version
-		if err := r.saveHead(ctx, s, records[own].Head); err != nil {
+		saved, err := r.saveHead(ctx, s, records[own].Head)
+		if err != nil {
 			return err
 		}
+		changed = changed || saved.hasIncrements && saved.end != s.latest().At
 		fence.Number++
 		_, err = r.layers.WriteRecords(ctx, s.id, records, []byte(fence.String()))
 		return err
@@ -169,27 +172,51 @@ func (r *run) checkNotOvertaken(ctx context.Context) error {
 	return err
 }
 
-// saveHead keeps the end of the old log, so that the salvage can be run again or undone.
-func (r *run) saveHead(ctx context.Context, s *shard, stored []byte) error {
+// A logEnd is where an old log was ended.
+type logEnd struct {
+	end           engine.Position
+	hasIncrements bool
+}
+
+// saveHead ends the old log's increments, and keeps them with its head, so that the salvage can be run again or undone.
+func (r *run) saveHead(ctx context.Context, s *shard, stored []byte) (logEnd, error) {
 	archive := r.layers.Archive(s.id, r.Keys)
 	hash := sha256.Sum256(stored)
 	unique := fmt.Sprintf("%x", hash[:12]) // so that a second try finds the first one's copy
 	var saved bucketlog.Object
+	var ended logEnd
 	switch head, err := archive.OpenHead(stored); {
 	case errors.Is(err, bucketlog.ErrKey):
 		next, err := r.unusedLineage(ctx, s)
 		if err != nil {
-			return err
+			return ended, err
+		}
+		record, _ := bucketlog.RecordOf(stored)
+		chain, err := archive.Follow(ctx, record)
+		if err == nil {
+			err = archive.End(ctx, chain)
+		}
+		if _, damaged := errors.AsType[*bucketlog.DamageError](err); err != nil && !damaged {
+			return ended, err
 		}
 		saved = bucketlog.SaveUnopenedHead(stored, next-1, unique)
 	case err != nil, strings.HasPrefix(head.Writer, r.name):
-		return nil
+		return ended, nil
 	default:
+		head, chain, err := archive.Continue(ctx, head)
+		_, head.BeforeHole = errors.AsType[*bucketlog.DamageError](err)
+		if err == nil {
+			err = archive.End(ctx, chain)
+		}
+		if err != nil && !head.BeforeHole {
+			return ended, err
+		}
+		ended = logEnd{head.End, chain.Len() > 0}
 		if saved, err = archive.SaveHead(head, unique); err != nil {
-			return err
+			return ended, err
 		}
 	}
-	return r.layers.Log(s.id).Create(ctx, saved.Name, saved.Data, true)
+	return ended, r.layers.Log(s.id).Create(ctx, saved.Name, saved.Data, true)
 }
 
 func (r *run) keepRevocations(ctx context.Context) error {

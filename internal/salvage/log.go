@@ -182,12 +182,13 @@ func (s *search) survey(ctx context.Context) error {
 		return err // The version that wrote it would lose nothing.
 	case errors.Is(err, bucketlog.ErrNoHead):
 		s.headDamage = &bucketlog.DamageError{Key: s.Bucket.Key(bucketlog.HeadName), Cause: bucketlog.ErrMissing}
-	case damaged:
+	case damaged && head.Record == "":
 		s.headDamage = err
-	case err != nil:
+	case err != nil && !damaged:
 		return err
 	case !s.isUnfinished(head.Writer):
-		s.head = &head
+		head.BeforeHole = damaged // It has the increments before the damaged one.
+		s.head, s.headDamage = &head, err
 		for _, base := range head.Bases { // A listing may leave one out.
 			s.add(s3.Object{Key: base.Name, Written: base.Taken})
 		}

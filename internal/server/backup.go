@@ -51,11 +51,16 @@ func (l *Local) cutLogAfter(ctx context.Context, unixMilli int64) error {
 			return ctx.Err()
 		}
 	}
+	if err := l.Owner.AwaitHead(ctx); err != nil {
+		return err
+	}
 	if err := l.Owner.Shipper.CutShipped(ctx); err != nil {
 		return api.Errorf(api.Unavailable, "writing a segment: %v", err)
 	}
-	_, err := writeDate() // This makes a head name the segment, so that all later segments follow it.
-	return err
+	if _, err := writeDate(); err != nil {
+		return err
+	}
+	return l.Owner.AwaitHead(ctx) // That head names the segment, so all later segments follow it.
 }
 
 // takeBase returns once the shard's head names a base that has all which was committed before the call.

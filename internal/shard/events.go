@@ -21,16 +21,16 @@ func Namespace(asked string) (string, error) {
 	return namespace, f.err
 }
 
-// shippedHead returns the last head that this epoch has written.
+// shippedHead returns the last head that this epoch has written, with its increments.
 func (s *Shard) shippedHead() (*bucketlog.Head, error) {
 	if s.Events == nil {
 		return nil, errors.New("the shard ships no log")
 	}
-	head := s.Owner.Shipper.Confirmed()
+	head, err := s.Owner.ShippedHead()
 	if head == nil {
 		return nil, schema.ErrNewEpoch
 	}
-	return head, nil
+	return head, err
 }
 
 // FindEventPlace returns a place from which to read the shard's events.

@@ -22,12 +22,17 @@ type Facts struct {
 // A Head is ready to be written.
 type Head struct {
 	bucketlog.Head
-	Data []byte
+	Data  []byte
+	count int64 // see Shipper.headsBegun
 }
 
 // Next returns the head that may replace what was found. It has every entry that was committed
 // before the call, and names only objects that have been uploaded (G15).
 func (s *Shipper) Next(ctx context.Context, found Found, facts Facts) (Head, error) {
+	s.mu.Lock()
+	s.headsBegun++
+	count := s.headsBegun
+	s.mu.Unlock()
 	target := s.Engine.Committed()
 	d, err := s.draftFor(ctx, found)
 	if err != nil {
@@ -47,7 +52,7 @@ func (s *Shipper) Next(ctx context.Context, found Found, facts Facts) (Head, err
 	d.sealed = data
 	s.puts.Heads++
 	s.puts.Bytes += int64(len(data))
-	return Head{head, data}, nil
+	return Head{head, data, count}, nil
 }
 
 // Written tells the shipper that the bucket has accepted a head. Only then may the engine drop
@@ -56,6 +61,8 @@ func (s *Shipper) Written(head Head) {
 	s.Engine.MarkShipped(head.End)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.lastAccepted = max(s.lastAccepted, head.count)
+	s.sweeps.Notify()
 	if s.confirmed != nil && head.End.Before(s.confirmed.End) {
 		return
 	}

@@ -68,11 +68,11 @@ type Options struct {
 // A Shipper ships one shard's log, for one epoch.
 type Shipper struct {
 	Options
-	began                  time.Time
-	term                   uint64
-	segments, bases, trims task.Notifier
-	trimmedTo              string  // how far the present pass has listed; only trim uses this field
-	backlog                backlog // only UnshippedReaches uses this field
+	began                          time.Time
+	term                           uint64
+	segments, bases, trims, sweeps task.Notifier
+	trimmedTo                      string  // how far the present pass has listed; only trim uses this field
+	backlog                        backlog // only UnshippedReaches uses this field
 
 	mu        sync.Mutex
 	draft     *draft          // nil until a head has been read
@@ -80,6 +80,8 @@ type Shipper struct {
 	named     int             // how many drafts and objects have got a name
 	uploading int             // how many segments are on their way
 	puts      Puts
+	// headsBegun counts the calls of Next, and lastAccepted is the latest of those whose head the bucket has accepted.
+	headsBegun, lastAccepted int64
 
 	baseJob     *baseJob // the base that is being written, between two steps
 	baseBusy    bool     // a step has taken baseJob
@@ -91,29 +93,34 @@ type Shipper struct {
 
 // Puts counts an epoch's requests to store each kind of object.
 type Puts struct {
-	Heads, Segments, Bases int64
-	Bytes                  int64
+	Heads, Increments, Segments, Bases int64
+	Bytes                              int64
 }
 
 // New returns a shipper for the epoch that has just begun.
 func New(opts Options) *Shipper {
 	return &Shipper{
 		Options: opts, began: opts.Now(), term: opts.Engine.Term(),
-		segments: task.NewNotifier(), bases: task.NewNotifier(), trims: task.NewNotifier(),
+		segments: task.NewNotifier(), bases: task.NewNotifier(), trims: task.NewNotifier(), sweeps: task.NewNotifier(),
 	}
 }
 
 // idle is how long a task waits when it has nothing to do. It is woken as soon as it has.
 const idle = time.Minute
 
-// Tasks returns the shipper's work in the background. It calls wantHead when a new base is ready to be named.
+// Tasks returns the shipper's work in the background. It calls wantHead when a new base is ready to be named,
+// and when increments wait to be deleted.
 func (s *Shipper) Tasks(wantHead func()) []task.Task {
 	keepBases := func(ctx context.Context) (time.Duration, error) { return s.keepBases(ctx, wantHead) }
-	return []task.Task{
+	tasks := []task.Task{
 		{Name: "write a segment of the log", Step: s.keepTailShort, Notifier: s.segments},
 		{Name: "write a base of the log", Step: keepBases, Notifier: s.bases},
 		{Name: "trim the log", Step: s.trim, Notifier: s.trims},
 	}
+	if s.Archive.Increments != nil {
+		tasks = append(tasks, task.Task{Name: "delete the log's increments", Step: (&sweeper{Shipper: s, wantHead: wantHead}).step, Notifier: s.sweeps})
+	}
+	return tasks
 }
 
 // Close gives up the base that is being written, and with it the engine's view.

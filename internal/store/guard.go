@@ -66,10 +66,10 @@ type guard struct {
 	// checkedBefore is MonitorOptions.CheckedBefore.
 	checkedBefore atomic.Bool
 
-	ballast ballast
-	deletes [6]hedge.Hedger // see deletesOf
-	heads   hedge.Hedger
-	records hedge.Transfers
+	ballast             ballast
+	deletes             [6]hedge.Hedger // see deletesOf
+	heads               hedge.Hedger
+	records, increments hedge.Transfers
 
 	raced atomic.Pointer[time.Time] // when the bucket last passed a probe with races
 }

@@ -36,13 +36,16 @@ func (l *Layers) Log(shard ids.Shard) Log {
 
 // Archive returns a shard's log, as it is read with some keys.
 func (l *Layers) Archive(shard ids.Shard, keys bucketlog.Keys) bucketlog.Archive {
-	return bucketlog.Archive{Repository: l.repository, Shard: shard, Bucket: l.Log(shard), Keys: keys}
+	return bucketlog.Archive{Repository: l.repository, Shard: shard, Bucket: l.Log(shard), Increments: increments{l.Log(shard)}, Keys: keys}
 }
 
 // Key implements bucketlog.Bucket. The head is in the place of the ownership record, so that one write stores and fences.
 func (l Log) Key(name string) string {
 	if name == bucketlog.HeadName {
 		return l.layers.recordKey(l.shard)
+	}
+	if rest, isIncrement := strings.CutPrefix(name, bucketlog.IncrementsPrefix); isIncrement {
+		return l.layers.ownKey(fmt.Sprintf("increments/%d/%s", l.shard, rest))
 	}
 	return l.prefix + name
 }

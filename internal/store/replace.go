@@ -19,11 +19,7 @@ const repeatPatience = time.Second
 // write, so it is sent again if it is late. The requests have the same bytes and the same condition, so at most one takes
 // effect, and to everybody else they are one write. As with any write, an error leaves open whether it has (I15).
 func (l *Layers) replaceRecord(ctx context.Context, i int, key string, data []byte, version string) (string, error) {
-	var repeats atomic.Int32 // that have not failed
-	return hedge.Transfer(ctx, &l.guards[i].records, int64(len(data)), func(ctx context.Context, _ *hedge.Try) (string, error) {
-		if hedge.IsRepeat(ctx) {
-			repeats.Add(1)
-		}
+	return writeOnce(ctx, &l.guards[i].records, len(data), func(ctx context.Context) (string, error) {
 		newVersion, err := l.buckets[i].Replace(ctx, key, data, version)
 		if errors.Is(err, s3.ErrStale) && hedge.IsRepeat(ctx) {
 			// An earlier request may have taken effect, and lost its reply. No other write has these bytes (G14).
@@ -31,6 +27,18 @@ func (l *Layers) replaceRecord(ctx context.Context, i int, key string, data []by
 				return storedVersion, nil
 			}
 		}
+		return newVersion, err
+	})
+}
+
+// writeOnce repeats a conditional write that is late, and returns the version from the first request that succeeds.
+func writeOnce(ctx context.Context, transfers *hedge.Transfers, size int, write func(context.Context) (string, error)) (string, error) {
+	var repeats atomic.Int32 // that have not failed
+	return hedge.Transfer(ctx, transfers, int64(size), func(ctx context.Context, _ *hedge.Try) (string, error) {
+		if hedge.IsRepeat(ctx) {
+			repeats.Add(1)
+		}
+		newVersion, err := write(ctx)
 		switch {
 		case err == nil:
 		case hedge.IsRepeat(ctx):

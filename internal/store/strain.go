@@ -56,6 +56,7 @@ func (l *Layers) latency() (slowest time.Duration) {
 func (g *guard) followLatency() {
 	g.heads.Latency = g.budget.Latency
 	g.records.Follow(g.budget.Latency)
+	g.increments.Follow(g.budget.Latency)
 	for i := range g.deletes {
 		g.deletes[i].Latency = g.budget.Latency
 	}

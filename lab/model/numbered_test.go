@@ -4,11 +4,13 @@ import "testing"
 
 func TestNumbered(t *testing.T) {
 	for changed, want := range map[string]string{
-		"":                   "",
-		"answersOutOfOrder":  answeredButNotLoaded,
-		"stopsAtA404":        answeredButNotLoaded,
-		"trimsTheFence":      answeredButNotLoaded,
-		"claimsAChangedHead": answeredButNotLoaded,
+		"":                     "",
+		"answersOutOfOrder":    answeredButNotStored,
+		"headOffTheChain":      answeredButNotStored,
+		"trimsWithNoLaterHead": answeredButNotStored,
+		"believesAListing":     answeredButNotLoaded,
+		"trimsTheMark":         answeredButNotLoaded,
+		"claimsAChangedHead":   answeredButNotLoaded,
 	} {
 		got := Check("numbered", changed)
 		t.Logf("%q: %d states. %s %s", changed, got.States, got.Violation, got.Trace)

@@ -66,6 +66,12 @@ func (l *shardLog) load(head bucketlog.Head, base bucketlog.Base) (version, erro
 	return loaded, err
 }
 
+// loadWhole returns the rows at a head's end.
+func (l *shardLog) loadWhole(head bucketlog.Head) (version, error) {
+	newest, _ := head.Base()
+	return l.load(head, newest)
+}
+
 // checkWhole loads the head's oldest and newest bases, and returns the rows that the newest leads to.
 func (l *shardLog) checkWhole() (_ version, recoverable bool) {
 	w := l.w

@@ -42,9 +42,15 @@ func (n *node) passGate() error {
 		w.breach("log has a gap: the head of shard %d cannot be read: %v", c.id, err)
 		return err
 	}
+	head, chain, err := n.archive().Continue(context.Background(), head)
+	if err != nil {
+		return err
+	}
 	rows := c.ledger.version
 	if c.loads {
-		rows, _ = log.checkWhole()
+		if rows, err = log.loadWhole(head); err != nil { // The head has been replaced, and its log trimmed.
+			return err
+		}
 		w.sleep(w.stall())
 	}
 	if rows.log.End().Before(head.End) {
@@ -61,6 +67,10 @@ func (n *node) passGate() error {
 		claim.End = engine.Position{Term: engine.FirstTerm(claim.Group), Index: head.End.Index + voters}
 		rows.log = memory.HistoryFrom(engine.Point{At: claim.End, Guard: rows.point().Guard})
 		log.checker.versions[claim.End] = rows
+	}
+	w.reachIf(chain.Len() > 0, incrementsClaimed)
+	if err := n.archive().End(context.Background(), chain); err != nil {
+		return err
 	}
 	if err := n.writeClaim(stored, head.With(claim)); err != nil {
 		return err

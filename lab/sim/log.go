@@ -22,11 +22,12 @@ type logSettings struct {
 
 // A shardLog is what the bucket has of one shard's log. It takes the place of store.Log.
 type shardLog struct {
-	w       *world
-	shard   ids.Shard
-	objects map[string]logObject
-	used    map[string][]byte // what was ever sent under each name
-	checker logChecker
+	w          *world
+	shard      ids.Shard
+	objects    map[string]logObject
+	used       map[string][]byte // what was ever sent under each name
+	increments map[string][]byte // and the end marks
+	checker    logChecker
 }
 
 type logObject struct {
@@ -36,7 +37,7 @@ type logObject struct {
 
 func (w *world) logOf(shard ids.Shard) *shardLog {
 	if w.logs[shard] == nil {
-		w.logs[shard] = &shardLog{w: w, shard: shard, objects: map[string]logObject{}, used: map[string][]byte{}}
+		w.logs[shard] = &shardLog{w: w, shard: shard, objects: map[string]logObject{}, used: map[string][]byte{}, increments: map[string][]byte{}}
 	}
 	return w.logs[shard]
 }
@@ -50,7 +51,7 @@ func (n *node) newShipper() *shipper.Shipper {
 	}
 	log := w.logOf(n.shardHistory.id)
 	s := shipper.New(shipper.Options{
-		Archive: log.archive(), Store: log, Engine: &n.replica, Log: slog.New(slog.DiscardHandler), Sizes: settings.Sizes,
+		Archive: n.archive(), Store: log, Engine: &n.replica, Log: slog.New(slog.DiscardHandler), Sizes: settings.Sizes,
 		Epoch: n.name, Now: func() time.Time { return startTime.Add(w.now) }, BaseEvery: settings.BaseEvery, Keep: settings.Keep,
 		MayDelete: func() bool { return true },
 	})
@@ -60,7 +61,7 @@ func (n *node) newShipper() *shipper.Shipper {
 
 // archive reads the log as it is at this moment, with no faults.
 func (l *shardLog) archive() bucketlog.Archive {
-	return bucketlog.Archive{Repository: "sim", Shard: l.shard, Bucket: l}
+	return bucketlog.Archive{Repository: "sim", Shard: l.shard, Bucket: l, Increments: increments{shardLog: l}}
 }
 
 func (l *shardLog) bucket() int { return store.LogBucket(l.shard, l.w.bucket.count) }
@@ -91,6 +92,9 @@ func (l *shardLog) hasBase() bool {
 func (l *shardLog) ReplaceHead(context.Context, []byte, string) error { return errStore }
 
 func (l *shardLog) Read(_ context.Context, name string) ([]byte, error) {
+	if data, found := l.increments[name]; found {
+		return data, nil
+	}
 	object, found := l.objects[name]
 	if !found {
 		return nil, bucketlog.ErrMissing

@@ -24,7 +24,7 @@ type blockClaim struct {
 
 func (b *bucket) recordsOf(shard ids.Shard) (values []string) {
 	for _, record := range b.records[shard][:b.count] {
-		values = append(values, string(record.Data))
+		values = append(values, b.w.logOf(shard).lastRecord(record))
 	}
 	return values
 }

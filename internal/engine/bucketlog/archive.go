@@ -3,7 +3,8 @@
 //
 // The head is the one object that changes. It names the bases, which are copies of the rows, and
 // the newest segment, which names the segments before it. It has the entries since that segment itself.
-// Every other object is named with its hash, so a head vouches for all that it leads to.
+// Those objects are named with their hashes, so a head vouches for all that it leads to.
+// A busy shard's latest entries are in increments, which continue the head until it is next written.
 package bucketlog
 
 import (
@@ -73,7 +74,8 @@ type Archive struct {
 	Repository ids.Repository
 	Shard      ids.Shard
 	Bucket     Bucket
-	Keys       Keys // if it is nil, nothing is encrypted
+	Increments Increments // if it is nil, the log has none
+	Keys       Keys       // if it is nil, nothing is encrypted
 }
 
 // A Ref names an object that never changes.

@@ -125,7 +125,8 @@ func (a Archive) decodeHead(name, record string, contents []byte) (Head, error) 
 	return h, nil
 }
 
-// ReadHead returns the head, and its version for ReplaceHead.
+// ReadHead returns the head with its increments, and their version for ReplaceHead.
+// If an increment is damaged, it returns the head with those before it, and the error.
 func (a Archive) ReadHead(ctx context.Context) (_ Head, version string, _ error) {
 	data, version, err := a.Bucket.ReadHead(ctx)
 	if errors.Is(err, ErrMissing) {
@@ -135,15 +136,23 @@ func (a Archive) ReadHead(ctx context.Context) (_ Head, version string, _ error)
 		return Head{}, "", err
 	}
 	h, err := a.OpenHead(data)
-	return h, version, err
+	if err != nil {
+		return Head{}, "", err
+	}
+	h, chain, err := a.Continue(ctx, h)
+	return h, chain.versionWith(version), err
 }
 
 // ReplaceHead writes a head that was made from the one with that version, if the bucket still has
-// that one. After any error the write may have taken effect, or may do so later (G14).
+// that one and no further increment. After any error the write may have taken effect, or may do so later (G14).
 func (a Archive) ReplaceHead(ctx context.Context, h Head, version string) error {
 	data, err := a.SealHead(h)
 	if err != nil {
 		return err
 	}
-	return a.Bucket.ReplaceHead(ctx, data, version)
+	chain, ofHead := splitVersion(version)
+	if err := a.End(ctx, chain); err != nil {
+		return err
+	}
+	return a.Bucket.ReplaceHead(ctx, data, ofHead)
 }

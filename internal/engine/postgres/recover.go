@@ -181,7 +181,7 @@ func (e *Engine) loadAll(ctx context.Context, r Recovery, lost []*lostShard) err
 }
 
 func (s *lostShard) checkUnchanged(ctx context.Context) error {
-	_, version, err := s.Bucket.ReadHead(ctx)
+	_, version, err := s.ReadHead(ctx)
 	if err == nil && version != s.version {
 		err = ErrStillShipping
 	}

@@ -14,6 +14,7 @@ func (s sink) log(log *api.LogStatus) {
 	s.gauge("log_lag_seconds", "The time since the log was last shipped to the bucket, or 0 if that has every decision.", float64(log.LagMs)/1000)
 	s.gauge("log_unshipped_entries", "Committed entries that the bucket lacks.", float64(log.UnshippedEntries))
 	s.send(prometheus.CounterValue, "log_head_puts_total", "Writes of the log's head. Each is one PUT to every bucket.", float64(log.HeadPuts))
+	s.send(prometheus.CounterValue, "log_increment_puts_total", "PUTs of the increments that continue a busy shard's head.", float64(log.IncrementPuts))
 	s.send(prometheus.CounterValue, "log_segment_puts_total", "PUTs of the log's segments.", float64(log.SegmentPuts))
 	s.send(prometheus.CounterValue, "log_base_puts_total", "PUTs of the objects of the log's bases.", float64(log.BasePuts))
 	s.send(prometheus.CounterValue, "log_put_bytes_total", "The size of the heads, segments and bases that were sent.", float64(log.PutBytes))

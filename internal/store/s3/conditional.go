@@ -15,8 +15,11 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
-// maxSmallObject bounds what Read returns.
-const maxSmallObject = 1 << 20
+const (
+	maxSmallObject = 1 << 20
+	// maxRead bounds what Read returns. The largest is the head of a claim, which has taken in a chain of increments.
+	maxRead = 8 << 20
+)
 
 // The forms of an ETag in If-Match. HTTP asks for quotes, but Ceph 16 refuses
 // the right ETag unless it comes without them.
@@ -38,8 +41,8 @@ func (s *Client) Read(ctx context.Context, key string) ([]byte, string, error) {
 		return nil, "", s.failed("read", key, err)
 	}
 	defer body.Close()
-	data, err := io.ReadAll(io.LimitReader(body, maxSmallObject+1))
-	if err == nil && len(data) > maxSmallObject {
+	data, err := io.ReadAll(io.LimitReader(body, maxRead+1))
+	if err == nil && len(data) > maxRead {
 		err = errors.New("the object is too large to be one of Tidemark's records")
 	}
 	if err != nil {
