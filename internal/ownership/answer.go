@@ -230,13 +230,14 @@ func (o *Owner) AwaitAttempt(ctx context.Context, next *Attempt) error {
 func (o *Owner) askFor(record recovery.RecordWrite) *Attempt {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if record.Number <= o.written {
+	if record.IsServedBy(o.written) || record.AddsNothing() && record.Number <= o.vouched {
 		return nil
 	}
-	if !record.AddsNothing() {
-		o.mustWrite = max(o.mustWrite, record.Number)
-	} else if record.Number <= o.vouched {
-		return nil
+	if record.IsServedBy(o.chain.tip) && record.IsServedBy(o.mustWrite) {
+		return o.attempt // A write that will do is on its way.
+	}
+	if !record.AddsNothing() && record.Number > o.mustWrite.Number {
+		o.mustWrite = record
 	}
 	if record.Urgent() {
 		o.urgent = max(o.urgent, record.Number)

@@ -66,27 +66,29 @@ func (o *Owner) writeIncrement(ctx context.Context) (time.Duration, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.sending--
-	if err != nil && next.record.Number > o.written {
+	if err != nil && next.record.Number > o.written.Number {
 		o.mustHead = max(o.mustHead, next.record.Number)
 		if !errors.Is(err, shipper.ErrTooLarge) {
 			o.noIncrementsUntil = o.Clock.Monotonic() + o.Period
 		}
 	}
-	if o.needed.Number > o.written && !o.awaitsIncrement() || o.untilHeadIsDue() <= 0 || o.mustHead > o.chain.inHead {
+	if o.needed.Number > o.written.Number && !o.awaitsIncrement() || o.untilHeadIsDue() <= 0 || o.mustHead > o.chain.inHead {
 		o.asked.Notify()
 	}
 	return 0, nil // The head's write reports a store that fails.
 }
 
 // awaitsIncrement reports whether the waiting answers are left to the increments. The caller has locked mu.
-func (o *Owner) awaitsIncrement() bool { return o.mustWrite > o.written && o.mayIncrement() }
+func (o *Owner) awaitsIncrement() bool {
+	return o.mustWrite.Number > o.written.Number && o.mayIncrement()
+}
 
 // takeLink returns the link to send now, or else how long to wait.
 func (o *Owner) takeLink() (*link, time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !o.awaitsIncrement() {
-		if o.needed.Number > o.written {
+		if o.needed.Number > o.written.Number {
 			o.asked.Notify()
 		}
 		return nil, time.Hour
@@ -154,7 +156,7 @@ func (o *Owner) sendLink(ctx context.Context, l *link) error {
 // releaseAnswers lets the answers leave whose records the increments have shipped.
 func (o *Owner) releaseAnswers(ctx context.Context) error {
 	o.mu.Lock()
-	shipped, known := o.chain.shipped, o.written
+	shipped, known := o.chain.shipped, o.written.Number
 	o.mu.Unlock()
 	if shipped.Number <= known {
 		return nil
@@ -164,8 +166,8 @@ func (o *Owner) releaseAnswers(ctx context.Context) error {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if shipped.Number > o.written {
-		o.written, o.shippedAt = shipped.Number, max(o.shippedAt, shipped.PreparedAt())
+	if shipped.Number > o.written.Number {
+		o.written, o.shippedAt = shipped, max(o.shippedAt, shipped.PreparedAt())
 		o.wakeAnswers(nil)
 	}
 	return nil
@@ -206,7 +208,7 @@ func (o *Owner) ShippedHead() (*bucketlog.Head, error) {
 // AwaitHead returns once the head itself has all that has been answered.
 func (o *Owner) AwaitHead(ctx context.Context) error {
 	o.mu.Lock()
-	answered := o.written
+	answered := o.written.Number
 	o.mu.Unlock()
 	for {
 		o.mu.Lock()

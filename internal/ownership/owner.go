@@ -165,12 +165,12 @@ type Owner struct {
 	confirmFailure error                // why the last record did not count
 
 	needed           recovery.RecordWrite // the latest committed record for which an answer has waited
-	mustWrite        uint64               // the number of the latest of those for which a read will not do
-	urgent           uint64               // that of the latest which must not wait for nextWrite
+	mustWrite        recovery.RecordWrite // the latest of those for which a read will not do
+	urgent           uint64               // the number of the latest which must not wait for nextWrite
 	vouched          uint64               // that of the latest after whose commit the records were read, and were unchanged
 	final            recovery.RecordWrite // the first final record of this epoch that was committed
-	written          uint64               // the number of the latest record that this epoch has shipped, and noted as that
-	mustHead         uint64               // that of the latest for which an increment will not do
+	written          recovery.RecordWrite // the latest record that this epoch has shipped, and noted as that
+	mustHead         uint64               // the number of the latest for which an increment will not do
 	inBucket         []store.Record       // what the buckets had after the last head, unless a write has failed since
 	headAt           time.Duration        // when that write began
 	headAdmitsOthers bool                 // the flag of the last head that was written

@@ -21,11 +21,11 @@ func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (
 	needed, inBucket, failing := o.needed, o.inBucket, o.failure != nil
 	untilHead := o.untilHeadIsDue()
 	wantsHead := o.mustHead > o.chain.inHead || untilHead <= 0
-	mustWrite := o.mustWrite > o.written || wantsHead
-	waiting := needed.Number > max(o.written, o.vouched) || mustWrite
+	mustWrite := o.mustWrite.Number > o.written.Number || wantsHead
+	waiting := needed.Number > max(o.written.Number, o.vouched) || mustWrite
 	leftToIncrements := o.awaitsIncrement() && !wantsHead
 	untilWrite := o.nextWrite - o.Clock.Monotonic()
-	urgent := o.urgent > max(o.written, o.vouched) || wantsHead
+	urgent := o.urgent > max(o.written.Number, o.vouched) || wantsHead
 	o.mu.Unlock()
 	if failing {
 		return untilRound, nil
@@ -78,9 +78,9 @@ func (o *Owner) write(ctx context.Context, old []store.Record, atLeast recovery.
 func (o *Owner) noteHead(record recovery.RecordWrite, written []store.Record, began time.Duration, everywhere bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if record.Number > o.written {
-		o.nextWrite = max(o.nextWrite, began+o.spacingAfter(record.Record, o.written))
-		o.written, o.shippedAt = record.Number, max(o.shippedAt, began)
+	if record.Number > o.written.Number {
+		o.nextWrite = max(o.nextWrite, began+o.spacingAfter(record.Record, o.written.Number))
+		o.written, o.shippedAt = record, max(o.shippedAt, began)
 	}
 	if record.Number > o.chain.inHead {
 		o.inBucket, o.headAt = written, began
@@ -176,5 +176,5 @@ func (o *Owner) AskForBase() {
 func (o *Owner) lastWritten() uint64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.written
+	return o.written.Number
 }

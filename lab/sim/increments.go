@@ -59,7 +59,7 @@ func (i increments) Create(_ context.Context, name string, data []byte, _ bool) 
 			w.reachIf(taken && !isIncrement, endMarkRefused)
 			return
 		}
-		w.logf("%s of shard %d is stored, with %d bytes", name, i.shard, len(data))
+		w.logf("%s of shard %d is stored", name, i.shard)
 		before := i.lastRecord(w.bucket.records[i.shard][i.bucket()])
 		i.increments[name] = data
 		if isIncrement {

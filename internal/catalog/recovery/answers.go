@@ -18,7 +18,8 @@ func RecordForAnswer(tx *catalog.Tx, w Writer, stamp uint64) RecordWrite {
 	if tx.NeedsNoLease {
 		needsLease = false
 	}
-	if needsProof := allWait || needsLease; !needsProof && tx.State.Shipped(stamp) {
+	needsProof := allWait || needsLease
+	if !needsProof && tx.State.Shipped(stamp) {
 		return RecordWrite{}
 	}
 	allShipped := tx.State.Shipped(max(stamp, tx.LastWrite(), tx.State.Shipping.Hold))
@@ -26,6 +27,9 @@ func RecordForAnswer(tx *catalog.Tx, w Writer, stamp uint64) RecordWrite {
 	tx.Housekeeping()
 	record := prepareRecord(tx, w)
 	record.urgent = urgent
+	if !needsProof {
+		record.awaited = stamp
+	}
 	record.addsNothing = allShipped && !needsLease // Only a write brings the lease back.
 	return record
 }
@@ -38,6 +42,12 @@ func NoteShipped(tx *catalog.Tx, w RecordWrite) {
 
 // Covers returns the bound below which the write ships every stamp and serial.
 func (w RecordWrite) Covers() uint64 { return w.covers }
+
+// IsServedBy reports whether the answer that has prepared this record may leave once another is shipped.
+// An earlier one will do if it covers the answer's stamp, unless the answer needs proof that this history still has the head.
+func (w RecordWrite) IsServedBy(other RecordWrite) bool {
+	return w.Number <= other.Number || w.awaited != 0 && w.awaited < other.covers
+}
 
 // AddsNothing reports that the bucket already has every decision before the record. Its answer then waits only
 // for proof that no other history has the head, and a read which finds the head unchanged is enough for that.

@@ -140,6 +140,7 @@ func (r Reading) IsStale(bucket int, record Record) bool {
 type RecordWrite struct {
 	Record
 	covers      uint64
+	awaited     uint64 // the stamp on which its answer rests, or 0 if that needs this very record
 	preparedAt  time.Duration
 	addsNothing bool
 	urgent      bool
