@@ -106,6 +106,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [A committee of witnesses, and batches of seals](witness-committee.md)
 - [One chair for all nodes' seals](the-committees-chair.md)
 - [The waits of a publish](checking-beside-the-log.md)
+- [Increments: several writes of the log at once](increments.md)
 - [The cost of closing the losses](the-cost-of-closing-the-losses.md)
 - [Where the documents promised less](where-documents-promised-less.md)
 - [A cheaper publish](lean-publish.md)

@@ -71,7 +71,7 @@ So intents are the only way to 65 ms on an even store, but users of S3 would gai
 
 ## Numbered objects
 
-These are modelled too, as `numbered`, and **not built.** The leader creates an object for each few milliseconds of entries, and several are on their way at once. The head is then written only now and then.
+These were later built, as [increments](increments.md). This is their first model. The leader creates an object for each few milliseconds of entries, and several are on their way at once. The head is then written only now and then.
 
 | The model needs this rule | Or else |
 |---|---|

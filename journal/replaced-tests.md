@@ -597,3 +597,13 @@ The same reading covered these.
 | The script of a false `snapshot_undeleted` gives the count, and that of a swap after an undeletion begins the swap | **They demand less, on purpose,** as the changelog says. The second also asserts the refusal. |
 | The audit's recoveries | Stricter, with no excuse for a lost hold or release. `TestRecoveryElsewhere` no longer notices if nobody has run `recover`. |
 | `tryManySandboxes`, in `TestTrespass` | It only adds. Each caller gets an exact answer from every node, and the sandbox must outlive the refused deletions. |
+
+## Increments
+
+A head is now continued by [increments](increments.md), so a test that puts back only the head's file no longer takes the log back.
+
+| Test | Change |
+|---|---|
+| `TestAHeadThatLacksOnlyTheLastPublishDoesNotReplaceTheLastDisk`, `TestALogThatIsBehindAnotherBucketsRecordIsNotTakenForWhole`, `TestAnOldHeadDoesNotReplaceTheLastDisk`, `TestASalvageOfDisksGivesUpNoLastSnapshotThatABackupHas`, `TestASalvageTakesNoLogForWholeThatIsBehindItsOwnDisk`, and the users of `localtest.KeepHead` | The rollback puts back the increments of that moment too. Their checks are unchanged. |
+| `TestAShardThatCannotWriteItsHeadStopsNoOtherShardsSaves` | The store refuses that shard's increments too. |
+| `TestADeleteIsDatedFromBeforeTheLastOwnershipRecord` | An increment does not count as a record, which keeps it as strict. |

@@ -25,7 +25,7 @@ func TestAShardThatCannotWriteItsHeadStopsNoOtherShardsSaves(t *testing.T) {
 	template := w.popularOn(0)[0]
 	w.publishOn(1, template.Head)
 	way.fail(http.StatusServiceUnavailable, func(r *http.Request) bool {
-		return r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/owners/1")
+		return r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/owners/1")
 	})
 	defer way.heal()
 	w.expect(w.pinOnce(stuck.Id) != nil, "a pin on a shard that cannot write its head")

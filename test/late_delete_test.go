@@ -138,7 +138,7 @@ func TestADeleteIsDatedFromBeforeTheLastOwnershipRecord(t *testing.T) {
 			recordsStopped.CompareAndSwap(nil, new(time.Now()))
 		}
 		stopped := recordsStopped.Load()
-		writesRecord := req.Method == http.MethodPut && strings.Contains(req.URL.Path, "/owners/")
+		writesRecord := req.Method == http.MethodPut && strings.Contains(req.URL.Path, "/owners/") && !strings.Contains(req.URL.Path, "/next/")
 		if writesRecord && stopped != nil && signed.Load() == nil || deletes && time.Since(*stopped) < 2*time.Second {
 			http.Error(reply, "the gateway timed out", http.StatusGatewayTimeout)
 			return

@@ -25,7 +25,7 @@ func TestASalvageOfDisksGivesUpNoLastSnapshotThatABackupHas(t *testing.T) {
 	old := writer.save(writer.opened)
 	w.cli(0, "gc", "pause")
 	taken := w.cli(0, "backup", "take")
-	rollBack := w.rememberFile(w.recordPath("0"))
+	rollBack := localtest.KeepHead(w, w.cluster, 0)
 	for _, newer := range []*api.Snapshot{writer.save(old.Head), w.publish("", 1).Snapshot} {
 		w.loseTopLayer(newer)
 	}

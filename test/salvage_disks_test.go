@@ -76,7 +76,7 @@ func TestASalvageTakesNoLogForWholeThatIsBehindItsOwnDisk(t *testing.T) {
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	node := w.cluster.Nodes()[0]
 	w.publish("", 1)
-	rollBack := w.rememberFile(w.recordPath("0"))
+	rollBack := localtest.KeepHead(w, w.cluster, 0)
 	kept := w.publishMany(3)
 	node.Kill()
 	w.wantText(w.salvageAccount(), "keeps all")

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -35,8 +36,16 @@ type testShard struct {
 }
 
 func startShard(t *testing.T, changes ...func(*Options)) *testShard {
-	s := &testShard{began: time.Now()}
-	order, err := arbiter.Begin(t.Context(), memory.New(), arbiter.Settings{Clock: s, TokenWindow: time.Hour})
+	return startShardOnLog(t, func(o *Options, _ engine.Log) {
+		for _, change := range changes {
+			change(o)
+		}
+	})
+}
+
+func startShardOnLog(t *testing.T, change func(*Options, engine.Log)) *testShard {
+	s, rows := &testShard{began: time.Now()}, memory.New()
+	order, err := arbiter.Begin(t.Context(), rows, arbiter.Settings{Clock: s, TokenWindow: time.Hour})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,9 +66,7 @@ func startShard(t *testing.T, changes ...func(*Options)) *testShard {
 			return ctx.Err()
 		},
 	}
-	for _, change := range changes {
-		change(&options)
-	}
+	change(&options, rows)
 	s.owner = New(options)
 	go task.Run(t.Context(), s.owner.Log, s.owner.Tasks())
 	time.Sleep(5*DefaultPeriod + DefaultPeriod/2)

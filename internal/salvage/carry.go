@@ -199,7 +199,7 @@ func (r *run) saveHead(ctx context.Context, s *shard, stored []byte) (logEnd, er
 		if _, damaged := errors.AsType[*bucketlog.DamageError](err); err != nil && !damaged {
 			return ended, err
 		}
-		saved = bucketlog.SaveUnopenedHead(stored, next-1, unique)
+		saved = bucketlog.SaveUnopenedHead(stored, chain, next-1, unique)
 	case err != nil, strings.HasPrefix(head.Writer, r.name):
 		return ended, nil
 	default:

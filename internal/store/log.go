@@ -45,7 +45,7 @@ func (l Log) Key(name string) string {
 		return l.layers.recordKey(l.shard)
 	}
 	if rest, isIncrement := strings.CutPrefix(name, bucketlog.IncrementsPrefix); isIncrement {
-		return l.layers.ownKey(fmt.Sprintf("increments/%d/%s", l.shard, rest))
+		return l.layers.ownKey(fmt.Sprintf("next/owners/%d/%s", l.shard, rest))
 	}
 	return l.prefix + name
 }

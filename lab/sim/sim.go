@@ -85,6 +85,7 @@ var (
 	Recoveries = Family{(*world).recoveries, []path{loadedFromBucket, stuckAtGate, trapSprung, fencesCopied, addedAgainUnderLink}}
 	// Wakings recover shards whose old nodes are not gone.
 	Wakings = Family{(*world).wakings, []path{
+		incrementRefused, endMarkRefused,
 		wokeDuringRecovery, wokeDeposed, claimObjected, returnedToGate, grantedByDeposed, oldGroupRejected, pinRestored, addedAgain,
 	}}
 
@@ -99,7 +100,10 @@ var (
 	ReplicatedRollbacks = Family{(*world).replicatedRollbacks, rollbackPaths}
 
 	// Shipping has logs with tiny segments and frequent bases, holes in them, and shards that start from the bucket alone.
-	Shipping = Family{(*world).shipping, []path{holeForced, loadedFromBucket, segmentReplayed, logObjectLandedLate, logTrimmed, logTrimmedLate}}
+	Shipping = Family{(*world).shipping, []path{
+		holeForced, loadedFromBucket, segmentReplayed, logObjectLandedLate, logTrimmed, logTrimmedLate,
+		incrementsOverlapped, incrementsClaimed, incrementsSwept,
+	}}
 	// ShippingCopies are Copies with such logs.
 	ShippingCopies = Family{(*world).shippingCopies, []path{segmentReplayed, logObjectLandedLate, logTrimmed}}
 	// TrimmingCopies are ShippingCopies whose logs are trimmed while the faults last, and not mostly afterwards.

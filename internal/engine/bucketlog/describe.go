@@ -50,11 +50,17 @@ func (a Archive) SaveHead(h Head, unique string) (Object, error) {
 	return a.object(objectName(h.Lineage, h.End.Index, unique, "head"), encodeRun(new([]byte), h, h.TailStart(), h.Tail))
 }
 
-const unopenedHead = "unopened.head"
+// These end the names of heads that were saved without their keys. The second is a list of the head and its increments.
+const unopenedHead, unopenedChain = "unopened.head", "unopened-chain.head"
 
 // SaveUnopenedHead is SaveHead for a head whose key is lost, and may be found again. It keeps the stored bytes.
-func SaveUnopenedHead(stored []byte, lineage uint64, unique string) Object {
-	return Object{refTo(objectName(lineage, 0, unique, unopenedHead), stored), stored}
+func SaveUnopenedHead(stored []byte, chain Chain, lineage uint64, unique string) Object {
+	kind := unopenedHead
+	if chain.Len() > 0 {
+		kind = unopenedChain
+		stored, _ = json.Marshal(append([]Object{{Data: stored}}, chain.objects...)) // these fields cannot fail
+	}
+	return Object{refTo(objectName(lineage, 0, unique, kind), stored), stored}
 }
 
 func (a Archive) readUnopenedHead(ctx context.Context, name string) (Head, error) {
@@ -62,7 +68,16 @@ func (a Archive) readUnopenedHead(ctx context.Context, name string) (Head, error
 	if err != nil {
 		return Head{}, err
 	}
-	h, err := a.OpenHead(stored)
+	objects := []Object{{Data: stored}}
+	if strings.HasSuffix(name, unopenedChain) {
+		if err := json.Unmarshal(stored, &objects); err != nil || len(objects) == 0 {
+			return Head{}, a.corrupt(name, "it is no list of objects")
+		}
+	}
+	h, err := a.OpenHead(objects[0].Data)
+	if err == nil {
+		h, err = a.plusStored(h, objects[1:])
+	}
 	if lineage, _ := LineageOf(name); err == nil && h.Lineage != lineage {
 		return Head{}, a.corrupt(name, "it is the head of lineage %d", h.Lineage)
 	}
@@ -72,7 +87,7 @@ func (a Archive) readUnopenedHead(ctx context.Context, name string) (Head, error
 
 // ReadSavedHead returns the head that SaveHead or SaveUnopenedHead was given, without its record.
 func (a Archive) ReadSavedHead(ctx context.Context, name string) (Head, error) {
-	if strings.HasSuffix(name, "."+unopenedHead) {
+	if strings.HasSuffix(name, "."+unopenedHead) || strings.HasSuffix(name, "."+unopenedChain) {
 		return a.readUnopenedHead(ctx, name)
 	}
 	_, contents, err := a.readByName(ctx, name)

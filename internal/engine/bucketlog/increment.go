@@ -1,6 +1,7 @@
 package bucketlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,18 +82,21 @@ func (h Head) Plus(increments []Increment) (Head, error) {
 // Continue returns a head with its increments, and their chain. If one is damaged, the head has those before it.
 func (a Archive) Continue(ctx context.Context, h Head) (Head, Chain, error) {
 	chain, failure := a.Follow(ctx, h.Record)
+	h, err := a.plusStored(h, chain.objects)
+	return h, chain, cmp.Or(err, failure)
+}
+
+func (a Archive) plusStored(h Head, objects []Object) (Head, error) {
 	var increments []Increment
-	for _, stored := range chain.objects {
+	var damage error
+	for _, stored := range objects {
 		inc, err := a.openIncrement(stored)
 		if err != nil {
-			failure = err
+			damage = err
 			break
 		}
 		increments = append(increments, inc)
 	}
 	h, err := h.Plus(increments)
-	if failure != nil {
-		return h, chain, failure
-	}
-	return h, chain, err
+	return h, cmp.Or(err, damage)
 }

@@ -89,7 +89,7 @@ func RecoverDatabase(t testing.TB, cluster *local.Cluster, file string) {
 	runLab(t, "recover", "--config", file, "--yes")
 }
 
-// KeepHead returns a function that puts a shard's present head back, which takes its log back to now.
+// KeepHead returns a function that puts a shard's present head and increments back, which takes its log back to now.
 func KeepHead(t testing.TB, cluster *local.Cluster, shard int) (putBack func()) {
 	t.Helper()
 	stores := cluster.File().Stores()
@@ -104,7 +104,25 @@ func KeepHead(t testing.TB, cluster *local.Cluster, shard int) (putBack func()) 
 	key, _ := filepath.Rel(filepath.Join(store.Dir, store.Bucket), paths[0])
 	head, _, err := bucket.Read(t.Context(), key)
 	succeed(t, err)
+	increments := func() map[string][]byte {
+		listed, _, err := bucket.List(t.Context(), strings.Replace(key, "/owners/", "/next/owners/", 1)+"/", "")
+		succeed(t, err)
+		found := map[string][]byte{}
+		for _, object := range listed {
+			if data, _, err := bucket.Read(t.Context(), object.Key); err == nil { // The leader deletes those that a head has.
+				found[object.Key] = data
+			}
+		}
+		return found
+	}
+	kept := increments()
 	return func() {
+		for later := range increments() {
+			succeed(t, bucket.Delete(t.Context(), []string{later})[0])
+		}
+		for name, data := range kept {
+			succeed(t, bucket.Create(t.Context(), name, data))
+		}
 		_, version, err := bucket.Read(t.Context(), key)
 		succeed(t, err)
 		_, err = bucket.Replace(t.Context(), key, head, version)
