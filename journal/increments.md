@@ -1,0 +1,45 @@
+# Increments: several writes of the log at once
+
+## The problem
+
+Every answer that is not early waited for a write of the shard's head, and only one of those can be on its way. So a call waited for the rest of the previous write, and then for its own.
+On the store that behaves like S3, where a conditional overwrite takes 60 ms and a new object 27, a publish took 176 ms and an open 118. [The waits of a publish](checking-beside-the-log.md) has the trace, and the first model.
+
+This was built before the intents of that entry, because it helps every call that waits, and those need a short write to pay.
+
+## The design
+
+[The log's page](../docs/internals/log.md#increments) has the rules, N1 to N4. The aim was to leave the head in charge. `Archive.ReadHead` returns the head with its increments merged in, and `ReplaceHead` first ends their chain.
+Together those are still one register with a conditional write. So regrouping, `recover` on both engines and the loader did not change at all, and neither did the head's format. A head of 0.3 is simply one that nothing follows.
+
+| Question | Options | Choice |
+|---|---|---|
+| How is an increment named? | A counter that the head states; or after the record before it | After the record. That needs no key and no new field, and a claim's head keeps its place in the chain. A reader needs a listing to fetch them side by side. |
+| What keeps an old leader from adding one? | The lease; or an object in the next one's place | The end mark. With the lease alone, an acknowledged write would rest on two clocks, and on a 404. |
+| When does a claimer set the mark? | After its claim, as in the first model; or before | Before. It then knows the whole log when it compares the replicas' (G2), and a mark with no claim costs a running leader one head. |
+| Does a new leader in a running group set one? | | No. It has every commit, so a failover takes no further request. |
+| Does a quiet shard use them? | Always; or only after a recent head | Only within 2 s of a head. A lone write would save 33 ms on S3, but would cost a second PUT and a DELETE. And a create succeeds in a bucket that was rolled back, where the head's condition fails. |
+| Do witnesses look for them? | | No. They never looked for a head that only answers waited for. A head now takes in a second's entries at once, so they also get fewer segments. |
+
+That leaves one thing weaker. A busy leader whose head is deleted or rolled back used to notice at its next write, and now notices within 2 s. Such a bucket needs a salvage with the disks in any case, and those have the writes.
+
+## What the model and the tests found
+
+- A round prepares its record, and increments with later records may be sent before its head is. A head with the round's record would lead to none of them (`headOffTheChain`). So a head always takes the chain's last record.
+- A deposed leader cannot tell its successor's increments from its predecessor's (`trimsWithNoLaterHead`). An age is no help, since those of a cluster that has crashed are needed for ever. It lists them first, and deletes them after its next head.
+- A salvage that lacks the log's key saved the head's bytes for later, and the new cluster then deleted that head's increments. `TestASalvageKeepsTheEndOfALogWhoseKeyIsFoundLater` failed. They are now saved with it.
+- `backup take` relied on each answer's being in a head, which then became a segment. It now waits for the head.
+- Several tests took a log back by putting back the head's file. The increments were still there, so nothing was lost, and the tests failed. They are in [the list](replaced-tests.md).
+
+## The bill
+
+A shard sends at most one increment for each waiting call, and one for each `log.spacing`. They overlap only after a millisecond for each shard, so that all shards together add at most 1,000 a second to what they would send one at a time.
+
+| Busy shards, 27 ms a PUT | Increments a second, at most | A call waits for its turn, on average |
+|--:|--:|--:|
+| 4 | 400 | 5 ms |
+| 16 | 1,000 | 8 ms |
+| 60 | 2,200, one at a time | 14 ms |
+
+Each shard has a folder of its own for them. It also lists that every 5 s, and deletes them in one request. A busy shard wrote about 15 heads a second on S3, and now writes one head and up to 100 increments.
+At S3's price of $5 for a million PUTs, that is up to $43 a day in place of $6. A shard is that busy only above 100 publishes a second, whose uploads cost more.
