@@ -161,12 +161,13 @@ func TestABusyShardWaitsForNoHeadAndLeavesNoIncrements(t *testing.T) {
 func TestAQuietShardWritesOnlyHeads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startLoggedShard(t)
+		before := s.owner.Shipper.Status().Puts.Increments
 		for range 5 {
 			time.Sleep(3 * time.Second)
 			_, _ = s.call()
 		}
-		if puts := s.owner.Shipper.Status().Puts; puts.Increments != 0 {
-			t.Errorf("it wrote %d increments", puts.Increments)
+		if puts := s.owner.Shipper.Status().Puts; puts.Increments != before {
+			t.Errorf("it wrote %d increments", puts.Increments-before)
 		}
 	})
 }
