@@ -63,6 +63,11 @@ const (
 	// AgentServiceAwaitCaptureProcedure is the fully-qualified name of the AgentService's AwaitCapture
 	// RPC.
 	AgentServiceAwaitCaptureProcedure = "/tidemark.v1.AgentService/AwaitCapture"
+	// AgentServiceForkVolumeProcedure is the fully-qualified name of the AgentService's ForkVolume RPC.
+	AgentServiceForkVolumeProcedure = "/tidemark.v1.AgentService/ForkVolume"
+	// AgentServiceRollBackVolumeProcedure is the fully-qualified name of the AgentService's
+	// RollBackVolume RPC.
+	AgentServiceRollBackVolumeProcedure = "/tidemark.v1.AgentService/RollBackVolume"
 	// AgentServiceScheduleCheckpointsProcedure is the fully-qualified name of the AgentService's
 	// ScheduleCheckpoints RPC.
 	AgentServiceScheduleCheckpointsProcedure = "/tidemark.v1.AgentService/ScheduleCheckpoints"
@@ -103,6 +108,8 @@ type AgentServiceClient interface {
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CaptureVolume(context.Context, *CaptureVolumeRequest) (*CaptureVolumeResponse, error)
 	AwaitCapture(context.Context, *AwaitCaptureRequest) (*AwaitCaptureResponse, error)
+	ForkVolume(context.Context, *ForkVolumeRequest) (*ForkVolumeResponse, error)
+	RollBackVolume(context.Context, *RollBackVolumeRequest) (*RollBackVolumeResponse, error)
 	ScheduleCheckpoints(context.Context, *ScheduleCheckpointsRequest) (*ScheduleCheckpointsResponse, error)
 	SuspendVolume(context.Context, *SuspendVolumeRequest) (*SuspendVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
@@ -185,6 +192,18 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("AwaitCapture")),
 			connect.WithClientOptions(opts...),
 		),
+		forkVolume: connect.NewClient[ForkVolumeRequest, ForkVolumeResponse](
+			httpClient,
+			baseURL+AgentServiceForkVolumeProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ForkVolume")),
+			connect.WithClientOptions(opts...),
+		),
+		rollBackVolume: connect.NewClient[RollBackVolumeRequest, RollBackVolumeResponse](
+			httpClient,
+			baseURL+AgentServiceRollBackVolumeProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("RollBackVolume")),
+			connect.WithClientOptions(opts...),
+		),
 		scheduleCheckpoints: connect.NewClient[ScheduleCheckpointsRequest, ScheduleCheckpointsResponse](
 			httpClient,
 			baseURL+AgentServiceScheduleCheckpointsProcedure,
@@ -254,6 +273,8 @@ type agentServiceClient struct {
 	checkpointVolume    *connect.Client[CheckpointVolumeRequest, CheckpointVolumeResponse]
 	captureVolume       *connect.Client[CaptureVolumeRequest, CaptureVolumeResponse]
 	awaitCapture        *connect.Client[AwaitCaptureRequest, AwaitCaptureResponse]
+	forkVolume          *connect.Client[ForkVolumeRequest, ForkVolumeResponse]
+	rollBackVolume      *connect.Client[RollBackVolumeRequest, RollBackVolumeResponse]
 	scheduleCheckpoints *connect.Client[ScheduleCheckpointsRequest, ScheduleCheckpointsResponse]
 	suspendVolume       *connect.Client[SuspendVolumeRequest, SuspendVolumeResponse]
 	closeVolume         *connect.Client[CloseVolumeRequest, CloseVolumeResponse]
@@ -355,6 +376,24 @@ func (c *agentServiceClient) AwaitCapture(ctx context.Context, req *AwaitCapture
 	return nil, err
 }
 
+// ForkVolume calls tidemark.v1.AgentService.ForkVolume.
+func (c *agentServiceClient) ForkVolume(ctx context.Context, req *ForkVolumeRequest) (*ForkVolumeResponse, error) {
+	response, err := c.forkVolume.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RollBackVolume calls tidemark.v1.AgentService.RollBackVolume.
+func (c *agentServiceClient) RollBackVolume(ctx context.Context, req *RollBackVolumeRequest) (*RollBackVolumeResponse, error) {
+	response, err := c.rollBackVolume.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ScheduleCheckpoints calls tidemark.v1.AgentService.ScheduleCheckpoints.
 func (c *agentServiceClient) ScheduleCheckpoints(ctx context.Context, req *ScheduleCheckpointsRequest) (*ScheduleCheckpointsResponse, error) {
 	response, err := c.scheduleCheckpoints.CallUnary(ctx, connect.NewRequest(req))
@@ -448,6 +487,8 @@ type AgentServiceHandler interface {
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CaptureVolume(context.Context, *CaptureVolumeRequest) (*CaptureVolumeResponse, error)
 	AwaitCapture(context.Context, *AwaitCaptureRequest) (*AwaitCaptureResponse, error)
+	ForkVolume(context.Context, *ForkVolumeRequest) (*ForkVolumeResponse, error)
+	RollBackVolume(context.Context, *RollBackVolumeRequest) (*RollBackVolumeResponse, error)
 	ScheduleCheckpoints(context.Context, *ScheduleCheckpointsRequest) (*ScheduleCheckpointsResponse, error)
 	SuspendVolume(context.Context, *SuspendVolumeRequest) (*SuspendVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
@@ -526,6 +567,18 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("AwaitCapture")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceForkVolumeHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceForkVolumeProcedure,
+		svc.ForkVolume,
+		connect.WithSchema(agentServiceMethods.ByName("ForkVolume")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceRollBackVolumeHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceRollBackVolumeProcedure,
+		svc.RollBackVolume,
+		connect.WithSchema(agentServiceMethods.ByName("RollBackVolume")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceScheduleCheckpointsHandler := connect.NewUnaryHandlerSimple(
 		AgentServiceScheduleCheckpointsProcedure,
 		svc.ScheduleCheckpoints,
@@ -602,6 +655,10 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceCaptureVolumeHandler.ServeHTTP(w, r)
 		case AgentServiceAwaitCaptureProcedure:
 			agentServiceAwaitCaptureHandler.ServeHTTP(w, r)
+		case AgentServiceForkVolumeProcedure:
+			agentServiceForkVolumeHandler.ServeHTTP(w, r)
+		case AgentServiceRollBackVolumeProcedure:
+			agentServiceRollBackVolumeHandler.ServeHTTP(w, r)
 		case AgentServiceScheduleCheckpointsProcedure:
 			agentServiceScheduleCheckpointsHandler.ServeHTTP(w, r)
 		case AgentServiceSuspendVolumeProcedure:
@@ -667,6 +724,14 @@ func (UnimplementedAgentServiceHandler) CaptureVolume(context.Context, *CaptureV
 
 func (UnimplementedAgentServiceHandler) AwaitCapture(context.Context, *AwaitCaptureRequest) (*AwaitCaptureResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.AwaitCapture is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ForkVolume(context.Context, *ForkVolumeRequest) (*ForkVolumeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.ForkVolume is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) RollBackVolume(context.Context, *RollBackVolumeRequest) (*RollBackVolumeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.RollBackVolume is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) ScheduleCheckpoints(context.Context, *ScheduleCheckpointsRequest) (*ScheduleCheckpointsResponse, error) {

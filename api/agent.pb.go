@@ -43,8 +43,9 @@ type Volume struct {
 	CheckpointEveryMs int64                  `protobuf:"varint,360,opt,name=checkpoint_every_ms,json=checkpointEveryMs,proto3" json:"checkpoint_every_ms,omitempty"`                      // see ScheduleCheckpoints; 0 if it has no schedule
 	Recovered         bool                   `protobuf:"varint,361,opt,name=recovered,proto3" json:"recovered,omitempty"`                                                                 // it has what a reboot has left of its work, and can only be saved and closed
 	// A recovered volume's file `state` may be data, or a whole VM's. Save it with `as_is`, since `no_vm` drops that file.
-	KeepsState      bool  `protobuf:"varint,362,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
-	WaitingCaptures int32 `protobuf:"varint,370,opt,name=waiting_captures,json=waitingCaptures,proto3" json:"waiting_captures,omitempty"` // those that are not durable yet; see CaptureVolume
+	KeepsState      bool   `protobuf:"varint,362,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
+	WaitingCaptures int32  `protobuf:"varint,370,opt,name=waiting_captures,json=waitingCaptures,proto3" json:"waiting_captures,omitempty"` // those that are not durable yet; see CaptureVolume
+	SaveAs          string `protobuf:"bytes,371,opt,name=save_as,json=saveAs,proto3" json:"save_as,omitempty"`                             // the sandbox that its next checkpoint will create; see Fork
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -196,6 +197,13 @@ func (x *Volume) GetWaitingCaptures() int32 {
 		return x.WaitingCaptures
 	}
 	return 0
+}
+
+func (x *Volume) GetSaveAs() string {
+	if x != nil {
+		return x.SaveAs
+	}
+	return ""
 }
 
 // Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
@@ -1585,7 +1593,7 @@ func (x *CaptureVolumeResponse) GetDirtyMemoryBytes() int64 {
 type AwaitCaptureRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"` // the volume's; by default, that of the last volume with the name
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"` // the volume's, now or before a rollback; by default, that of the last volume with the name
 	Token         string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1686,6 +1694,376 @@ func (x *AwaitCaptureResponse) GetSnapshot() *Snapshot {
 	return nil
 }
 
+// Captures a volume, and makes other volumes that start from that capture. It waits for neither the catalog nor the bucket.
+// The children's VMs share their memory. A child has no `snapshot` until the capture is durable, and its own checkpoints
+// come after that. If the capture fails, each child saves those bytes itself. Where hosts need grants, the children have
+// the volume's terms, as with `fork_of`. After an error there are no new children, unless it is `unavailable`.
+type ForkVolumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CaptureVolumeRequest, and AwaitCapture takes its token. A repeat makes only the children that are lacking.
+	Checkpoint *CheckpointVolumeRequest `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Children   []*Fork                  `protobuf:"bytes,2,rep,name=children,proto3" json:"children,omitempty"` // from 1 to 256
+	// The token of one of the volume's earlier captures, to fork in place of a new one. Only the name, the ID and the token of
+	// `checkpoint` then count. If a merge has left that capture behind, the call pins its snapshot.
+	Capture       string `protobuf:"bytes,3,opt,name=capture,proto3" json:"capture,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForkVolumeRequest) Reset() {
+	*x = ForkVolumeRequest{}
+	mi := &file_agent_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForkVolumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForkVolumeRequest) ProtoMessage() {}
+
+func (x *ForkVolumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForkVolumeRequest.ProtoReflect.Descriptor instead.
+func (*ForkVolumeRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ForkVolumeRequest) GetCheckpoint() *CheckpointVolumeRequest {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *ForkVolumeRequest) GetChildren() []*Fork {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
+func (x *ForkVolumeRequest) GetCapture() string {
+	if x != nil {
+		return x.Capture
+	}
+	return ""
+}
+
+type Fork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // of the new volume
+	// The name of a new sandbox, which the child's first checkpoint creates, as with `save_as`. A child that never saves leaves nothing.
+	Sandbox       string `protobuf:"bytes,2,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_agent_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Fork) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Fork) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+type ForkVolumeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Children      []*Volume              `protobuf:"bytes,1,rep,name=children,proto3" json:"children,omitempty"` // in the order of the request
+	Capture       *CaptureVolumeResponse `protobuf:"bytes,2,opt,name=capture,proto3" json:"capture,omitempty"`   // the one that they start from
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForkVolumeResponse) Reset() {
+	*x = ForkVolumeResponse{}
+	mi := &file_agent_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForkVolumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForkVolumeResponse) ProtoMessage() {}
+
+func (x *ForkVolumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForkVolumeResponse.ProtoReflect.Descriptor instead.
+func (*ForkVolumeResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ForkVolumeResponse) GetChildren() []*Volume {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
+func (x *ForkVolumeResponse) GetCapture() *CaptureVolumeResponse {
+	if x != nil {
+		return x.Capture
+	}
+	return nil
+}
+
+// Takes a volume back to an earlier state, and drops what was written since its last capture or checkpoint. It kills the
+// volume's VMM if the agent has started or attached that, and is refused with `volume_in_use` while any other uses the volume.
+//
+// The volume keeps its name, its sandbox, its terms and its schedule, and gets a new ID. Start its VM as after an open.
+// Its waiting captures still become durable. The rollback follows them as one more capture, and only then moves a sandbox's head.
+// The call waits for the catalog only if the host no longer holds the target. Under a grant, a sandbox needs `may_roll_back`.
+type RollBackVolumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`      // as in CheckpointVolumeRequest
+	Token string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"` // as in CaptureVolumeRequest
+	// Types that are valid to be assigned to To:
+	//
+	//	*RollBackVolumeRequest_Capture
+	//	*RollBackVolumeRequest_Snapshot
+	//	*RollBackVolumeRequest_Start
+	To isRollBackVolumeRequest_To `protobuf_oneof:"to"`
+	// For the rollback's checkpoint. A volume that writes no sandbox has those of its last checkpoint by default.
+	Labels        map[string]string `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Grant         string            `protobuf:"bytes,8,opt,name=grant,proto3" json:"grant,omitempty"` // where hosts need grants and this one no longer holds the target: one that names that snapshot
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollBackVolumeRequest) Reset() {
+	*x = RollBackVolumeRequest{}
+	mi := &file_agent_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollBackVolumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollBackVolumeRequest) ProtoMessage() {}
+
+func (x *RollBackVolumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollBackVolumeRequest.ProtoReflect.Descriptor instead.
+func (*RollBackVolumeRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RollBackVolumeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RollBackVolumeRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RollBackVolumeRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *RollBackVolumeRequest) GetTo() isRollBackVolumeRequest_To {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *RollBackVolumeRequest) GetCapture() string {
+	if x != nil {
+		if x, ok := x.To.(*RollBackVolumeRequest_Capture); ok {
+			return x.Capture
+		}
+	}
+	return ""
+}
+
+func (x *RollBackVolumeRequest) GetSnapshot() string {
+	if x != nil {
+		if x, ok := x.To.(*RollBackVolumeRequest_Snapshot); ok {
+			return x.Snapshot
+		}
+	}
+	return ""
+}
+
+func (x *RollBackVolumeRequest) GetStart() bool {
+	if x != nil {
+		if x, ok := x.To.(*RollBackVolumeRequest_Start); ok {
+			return x.Start
+		}
+	}
+	return false
+}
+
+func (x *RollBackVolumeRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *RollBackVolumeRequest) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
+type isRollBackVolumeRequest_To interface {
+	isRollBackVolumeRequest_To()
+}
+
+type RollBackVolumeRequest_Capture struct {
+	Capture string `protobuf:"bytes,4,opt,name=capture,proto3,oneof"` // the token of one of its captures, which need not be durable
+}
+
+type RollBackVolumeRequest_Snapshot struct {
+	Snapshot string `protobuf:"bytes,5,opt,name=snapshot,proto3,oneof"` // the ID of one of its checkpoints, or of its sandbox's
+}
+
+type RollBackVolumeRequest_Start struct {
+	Start bool `protobuf:"varint,6,opt,name=start,proto3,oneof"` // the point at which it was forked or opened
+}
+
+func (*RollBackVolumeRequest_Capture) isRollBackVolumeRequest_To() {}
+
+func (*RollBackVolumeRequest_Snapshot) isRollBackVolumeRequest_To() {}
+
+func (*RollBackVolumeRequest_Start) isRollBackVolumeRequest_To() {}
+
+type RollBackVolumeResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume *Volume                `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	// For AwaitCapture. It is absent if the volume has gone back to its start before any checkpoint, and so has nothing to save.
+	Capture       *CaptureVolumeResponse `protobuf:"bytes,2,opt,name=capture,proto3" json:"capture,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollBackVolumeResponse) Reset() {
+	*x = RollBackVolumeResponse{}
+	mi := &file_agent_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollBackVolumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollBackVolumeResponse) ProtoMessage() {}
+
+func (x *RollBackVolumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollBackVolumeResponse.ProtoReflect.Descriptor instead.
+func (*RollBackVolumeResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RollBackVolumeResponse) GetVolume() *Volume {
+	if x != nil {
+		return x.Volume
+	}
+	return nil
+}
+
+func (x *RollBackVolumeResponse) GetCapture() *CaptureVolumeResponse {
+	if x != nil {
+		return x.Capture
+	}
+	return nil
+}
+
 // Has the agent take checkpoints by itself, through its restarts, until the volume is closed. It skips one if the
 // volume has no VMM, and all its changes are in a snapshot that will not expire.
 // A failure shows among the agent's problems until a later checkpoint succeeds.
@@ -1700,7 +2078,7 @@ type ScheduleCheckpointsRequest struct {
 
 func (x *ScheduleCheckpointsRequest) Reset() {
 	*x = ScheduleCheckpointsRequest{}
-	mi := &file_agent_proto_msgTypes[21]
+	mi := &file_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +2090,7 @@ func (x *ScheduleCheckpointsRequest) String() string {
 func (*ScheduleCheckpointsRequest) ProtoMessage() {}
 
 func (x *ScheduleCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[21]
+	mi := &file_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +2103,7 @@ func (x *ScheduleCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ScheduleCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{21}
+	return file_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ScheduleCheckpointsRequest) GetCheckpoint() *CheckpointVolumeRequest {
@@ -1750,7 +2128,7 @@ type ScheduleCheckpointsResponse struct {
 
 func (x *ScheduleCheckpointsResponse) Reset() {
 	*x = ScheduleCheckpointsResponse{}
-	mi := &file_agent_proto_msgTypes[22]
+	mi := &file_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +2140,7 @@ func (x *ScheduleCheckpointsResponse) String() string {
 func (*ScheduleCheckpointsResponse) ProtoMessage() {}
 
 func (x *ScheduleCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[22]
+	mi := &file_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +2153,7 @@ func (x *ScheduleCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ScheduleCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{22}
+	return file_agent_proto_rawDescGZIP(), []int{27}
 }
 
 // Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
@@ -1793,7 +2171,7 @@ type SuspendVolumeRequest struct {
 
 func (x *SuspendVolumeRequest) Reset() {
 	*x = SuspendVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[23]
+	mi := &file_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +2183,7 @@ func (x *SuspendVolumeRequest) String() string {
 func (*SuspendVolumeRequest) ProtoMessage() {}
 
 func (x *SuspendVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[23]
+	mi := &file_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +2196,7 @@ func (x *SuspendVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendVolumeRequest.ProtoReflect.Descriptor instead.
 func (*SuspendVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{23}
+	return file_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SuspendVolumeRequest) GetCheckpoint() *CheckpointVolumeRequest {
@@ -1838,7 +2216,7 @@ type SuspendVolumeResponse struct {
 
 func (x *SuspendVolumeResponse) Reset() {
 	*x = SuspendVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[24]
+	mi := &file_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2228,7 @@ func (x *SuspendVolumeResponse) String() string {
 func (*SuspendVolumeResponse) ProtoMessage() {}
 
 func (x *SuspendVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[24]
+	mi := &file_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2241,7 @@ func (x *SuspendVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendVolumeResponse.ProtoReflect.Descriptor instead.
 func (*SuspendVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{24}
+	return file_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SuspendVolumeResponse) GetSnapshot() string {
@@ -1884,7 +2262,7 @@ type SetCordonRequest struct {
 
 func (x *SetCordonRequest) Reset() {
 	*x = SetCordonRequest{}
-	mi := &file_agent_proto_msgTypes[25]
+	mi := &file_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2274,7 @@ func (x *SetCordonRequest) String() string {
 func (*SetCordonRequest) ProtoMessage() {}
 
 func (x *SetCordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[25]
+	mi := &file_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2287,7 @@ func (x *SetCordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCordonRequest.ProtoReflect.Descriptor instead.
 func (*SetCordonRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{25}
+	return file_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetCordonRequest) GetCordoned() bool {
@@ -1927,7 +2305,7 @@ type SetCordonResponse struct {
 
 func (x *SetCordonResponse) Reset() {
 	*x = SetCordonResponse{}
-	mi := &file_agent_proto_msgTypes[26]
+	mi := &file_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2317,7 @@ func (x *SetCordonResponse) String() string {
 func (*SetCordonResponse) ProtoMessage() {}
 
 func (x *SetCordonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[26]
+	mi := &file_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2330,7 @@ func (x *SetCordonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCordonResponse.ProtoReflect.Descriptor instead.
 func (*SetCordonResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{26}
+	return file_agent_proto_rawDescGZIP(), []int{31}
 }
 
 // A running QEMU that maps the volume's memory file with share=off.
@@ -1965,7 +2343,7 @@ type Qemu struct {
 
 func (x *Qemu) Reset() {
 	*x = Qemu{}
-	mi := &file_agent_proto_msgTypes[27]
+	mi := &file_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2355,7 @@ func (x *Qemu) String() string {
 func (*Qemu) ProtoMessage() {}
 
 func (x *Qemu) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[27]
+	mi := &file_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2368,7 @@ func (x *Qemu) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qemu.ProtoReflect.Descriptor instead.
 func (*Qemu) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{27}
+	return file_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Qemu) GetSocket() string {
@@ -2010,7 +2388,7 @@ type NoVm struct {
 
 func (x *NoVm) Reset() {
 	*x = NoVm{}
-	mi := &file_agent_proto_msgTypes[28]
+	mi := &file_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2400,7 @@ func (x *NoVm) String() string {
 func (*NoVm) ProtoMessage() {}
 
 func (x *NoVm) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[28]
+	mi := &file_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2413,7 @@ func (x *NoVm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoVm.ProtoReflect.Descriptor instead.
 func (*NoVm) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{28}
+	return file_agent_proto_rawDescGZIP(), []int{33}
 }
 
 // A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on.
@@ -2049,7 +2427,7 @@ type Firecracker struct {
 
 func (x *Firecracker) Reset() {
 	*x = Firecracker{}
-	mi := &file_agent_proto_msgTypes[29]
+	mi := &file_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2439,7 @@ func (x *Firecracker) String() string {
 func (*Firecracker) ProtoMessage() {}
 
 func (x *Firecracker) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[29]
+	mi := &file_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2452,7 @@ func (x *Firecracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firecracker.ProtoReflect.Descriptor instead.
 func (*Firecracker) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{29}
+	return file_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Firecracker) GetSocket() string {
@@ -2108,7 +2486,7 @@ type CloseVolumeRequest struct {
 
 func (x *CloseVolumeRequest) Reset() {
 	*x = CloseVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[30]
+	mi := &file_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2498,7 @@ func (x *CloseVolumeRequest) String() string {
 func (*CloseVolumeRequest) ProtoMessage() {}
 
 func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[30]
+	mi := &file_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2511,7 @@ func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CloseVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{30}
+	return file_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CloseVolumeRequest) GetName() string {
@@ -2166,7 +2544,7 @@ type CloseVolumeResponse struct {
 
 func (x *CloseVolumeResponse) Reset() {
 	*x = CloseVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[31]
+	mi := &file_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2556,7 @@ func (x *CloseVolumeResponse) String() string {
 func (*CloseVolumeResponse) ProtoMessage() {}
 
 func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[31]
+	mi := &file_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2569,7 @@ func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CloseVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{31}
+	return file_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CloseVolumeResponse) GetWasOpen() bool {
@@ -2213,7 +2591,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_agent_proto_msgTypes[32]
+	mi := &file_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2603,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[32]
+	mi := &file_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2616,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{32}
+	return file_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListVolumesRequest) GetStartedUnixMs() int64 {
@@ -2257,7 +2635,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_agent_proto_msgTypes[33]
+	mi := &file_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2647,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[33]
+	mi := &file_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2660,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{33}
+	return file_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -2306,7 +2684,7 @@ type WarmSnapshotRequest struct {
 
 func (x *WarmSnapshotRequest) Reset() {
 	*x = WarmSnapshotRequest{}
-	mi := &file_agent_proto_msgTypes[34]
+	mi := &file_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2696,7 @@ func (x *WarmSnapshotRequest) String() string {
 func (*WarmSnapshotRequest) ProtoMessage() {}
 
 func (x *WarmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[34]
+	mi := &file_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2709,7 @@ func (x *WarmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*WarmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{34}
+	return file_agent_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WarmSnapshotRequest) GetSnapshot() string {
@@ -2372,7 +2750,7 @@ type WarmSnapshotResponse struct {
 
 func (x *WarmSnapshotResponse) Reset() {
 	*x = WarmSnapshotResponse{}
-	mi := &file_agent_proto_msgTypes[35]
+	mi := &file_agent_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2762,7 @@ func (x *WarmSnapshotResponse) String() string {
 func (*WarmSnapshotResponse) ProtoMessage() {}
 
 func (x *WarmSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[35]
+	mi := &file_agent_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2775,7 @@ func (x *WarmSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*WarmSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{35}
+	return file_agent_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WarmSnapshotResponse) GetFetchedBytes() int64 {
@@ -2422,7 +2800,7 @@ type GetAgentStatusRequest struct {
 
 func (x *GetAgentStatusRequest) Reset() {
 	*x = GetAgentStatusRequest{}
-	mi := &file_agent_proto_msgTypes[36]
+	mi := &file_agent_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2812,7 @@ func (x *GetAgentStatusRequest) String() string {
 func (*GetAgentStatusRequest) ProtoMessage() {}
 
 func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[36]
+	mi := &file_agent_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2825,7 @@ func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{36}
+	return file_agent_proto_rawDescGZIP(), []int{41}
 }
 
 type GetAgentStatusResponse struct {
@@ -2473,7 +2851,7 @@ type GetAgentStatusResponse struct {
 
 func (x *GetAgentStatusResponse) Reset() {
 	*x = GetAgentStatusResponse{}
-	mi := &file_agent_proto_msgTypes[37]
+	mi := &file_agent_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2863,7 @@ func (x *GetAgentStatusResponse) String() string {
 func (*GetAgentStatusResponse) ProtoMessage() {}
 
 func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[37]
+	mi := &file_agent_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2876,7 @@ func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{37}
+	return file_agent_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetAgentStatusResponse) GetVersion() string {
@@ -2611,7 +2989,7 @@ type AgentWait struct {
 
 func (x *AgentWait) Reset() {
 	*x = AgentWait{}
-	mi := &file_agent_proto_msgTypes[38]
+	mi := &file_agent_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +3001,7 @@ func (x *AgentWait) String() string {
 func (*AgentWait) ProtoMessage() {}
 
 func (x *AgentWait) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[38]
+	mi := &file_agent_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +3014,7 @@ func (x *AgentWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentWait.ProtoReflect.Descriptor instead.
 func (*AgentWait) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{38}
+	return file_agent_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AgentWait) GetWhat() string {
@@ -2664,7 +3042,7 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\vtidemark.v1\x1a\vimage.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\xf7\x04\n" +
+	"\vagent.proto\x12\vtidemark.v1\x1a\vimage.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\x91\x05\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -2685,7 +3063,8 @@ const file_agent_proto_rawDesc = "" +
 	"\trecovered\x18\xe9\x02 \x01(\bR\trecovered\x12 \n" +
 	"\vkeeps_state\x18\xea\x02 \x01(\bR\n" +
 	"keepsState\x12*\n" +
-	"\x10waiting_captures\x18\xf2\x02 \x01(\x05R\x0fwaitingCaptures\x1a8\n" +
+	"\x10waiting_captures\x18\xf2\x02 \x01(\x05R\x0fwaitingCaptures\x12\x18\n" +
+	"\asave_as\x18\xf3\x02 \x01(\tR\x06saveAs\x1a8\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2803,7 +3182,35 @@ const file_agent_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\"I\n" +
 	"\x14AwaitCaptureResponse\x121\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"}\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\xa2\x01\n" +
+	"\x11ForkVolumeRequest\x12D\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2$.tidemark.v1.CheckpointVolumeRequestR\n" +
+	"checkpoint\x12-\n" +
+	"\bchildren\x18\x02 \x03(\v2\x11.tidemark.v1.ForkR\bchildren\x12\x18\n" +
+	"\acapture\x18\x03 \x01(\tR\acapture\"4\n" +
+	"\x04Fork\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\asandbox\x18\x02 \x01(\tR\asandbox\"\x83\x01\n" +
+	"\x12ForkVolumeResponse\x12/\n" +
+	"\bchildren\x18\x01 \x03(\v2\x13.tidemark.v1.VolumeR\bchildren\x12<\n" +
+	"\acapture\x18\x02 \x01(\v2\".tidemark.v1.CaptureVolumeResponseR\acapture\"\xc2\x02\n" +
+	"\x15RollBackVolumeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12\x1a\n" +
+	"\acapture\x18\x04 \x01(\tH\x00R\acapture\x12\x1c\n" +
+	"\bsnapshot\x18\x05 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
+	"\x05start\x18\x06 \x01(\bH\x00R\x05start\x12F\n" +
+	"\x06labels\x18\a \x03(\v2..tidemark.v1.RollBackVolumeRequest.LabelsEntryR\x06labels\x12\x14\n" +
+	"\x05grant\x18\b \x01(\tR\x05grant\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x04\n" +
+	"\x02to\"\x83\x01\n" +
+	"\x16RollBackVolumeResponse\x12+\n" +
+	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\x12<\n" +
+	"\acapture\x18\x02 \x01(\v2\".tidemark.v1.CaptureVolumeResponseR\acapture\"}\n" +
 	"\x1aScheduleCheckpointsRequest\x12D\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2$.tidemark.v1.CheckpointVolumeRequestR\n" +
@@ -2864,7 +3271,7 @@ const file_agent_proto_rawDesc = "" +
 	"\tAgentWait\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\x03R\bwaitedMs\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause2\xef\f\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause2\x99\x0e\n" +
 	"\fAgentService\x12M\n" +
 	"\n" +
 	"OpenVolume\x12\x1e.tidemark.v1.OpenVolumeRequest\x1a\x1f.tidemark.v1.OpenVolumeResponse\x12S\n" +
@@ -2876,7 +3283,10 @@ const file_agent_proto_rawDesc = "" +
 	"\vSetVmPaused\x12\x1f.tidemark.v1.SetVmPausedRequest\x1a .tidemark.v1.SetVmPausedResponse\x12_\n" +
 	"\x10CheckpointVolume\x12$.tidemark.v1.CheckpointVolumeRequest\x1a%.tidemark.v1.CheckpointVolumeResponse\x12V\n" +
 	"\rCaptureVolume\x12!.tidemark.v1.CaptureVolumeRequest\x1a\".tidemark.v1.CaptureVolumeResponse\x12S\n" +
-	"\fAwaitCapture\x12 .tidemark.v1.AwaitCaptureRequest\x1a!.tidemark.v1.AwaitCaptureResponse\x12h\n" +
+	"\fAwaitCapture\x12 .tidemark.v1.AwaitCaptureRequest\x1a!.tidemark.v1.AwaitCaptureResponse\x12M\n" +
+	"\n" +
+	"ForkVolume\x12\x1e.tidemark.v1.ForkVolumeRequest\x1a\x1f.tidemark.v1.ForkVolumeResponse\x12Y\n" +
+	"\x0eRollBackVolume\x12\".tidemark.v1.RollBackVolumeRequest\x1a#.tidemark.v1.RollBackVolumeResponse\x12h\n" +
 	"\x13ScheduleCheckpoints\x12'.tidemark.v1.ScheduleCheckpointsRequest\x1a(.tidemark.v1.ScheduleCheckpointsResponse\x12V\n" +
 	"\rSuspendVolume\x12!.tidemark.v1.SuspendVolumeRequest\x1a\".tidemark.v1.SuspendVolumeResponse\x12P\n" +
 	"\vCloseVolume\x12\x1f.tidemark.v1.CloseVolumeRequest\x1a .tidemark.v1.CloseVolumeResponse\x12S\n" +
@@ -2899,7 +3309,7 @@ func file_agent_proto_rawDescGZIP() []byte {
 	return file_agent_proto_rawDescData
 }
 
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_agent_proto_goTypes = []any{
 	(*Volume)(nil),                      // 0: tidemark.v1.Volume
 	(*OpenVolumeRequest)(nil),           // 1: tidemark.v1.OpenVolumeRequest
@@ -2922,102 +3332,119 @@ var file_agent_proto_goTypes = []any{
 	(*CaptureVolumeResponse)(nil),       // 18: tidemark.v1.CaptureVolumeResponse
 	(*AwaitCaptureRequest)(nil),         // 19: tidemark.v1.AwaitCaptureRequest
 	(*AwaitCaptureResponse)(nil),        // 20: tidemark.v1.AwaitCaptureResponse
-	(*ScheduleCheckpointsRequest)(nil),  // 21: tidemark.v1.ScheduleCheckpointsRequest
-	(*ScheduleCheckpointsResponse)(nil), // 22: tidemark.v1.ScheduleCheckpointsResponse
-	(*SuspendVolumeRequest)(nil),        // 23: tidemark.v1.SuspendVolumeRequest
-	(*SuspendVolumeResponse)(nil),       // 24: tidemark.v1.SuspendVolumeResponse
-	(*SetCordonRequest)(nil),            // 25: tidemark.v1.SetCordonRequest
-	(*SetCordonResponse)(nil),           // 26: tidemark.v1.SetCordonResponse
-	(*Qemu)(nil),                        // 27: tidemark.v1.Qemu
-	(*NoVm)(nil),                        // 28: tidemark.v1.NoVm
-	(*Firecracker)(nil),                 // 29: tidemark.v1.Firecracker
-	(*CloseVolumeRequest)(nil),          // 30: tidemark.v1.CloseVolumeRequest
-	(*CloseVolumeResponse)(nil),         // 31: tidemark.v1.CloseVolumeResponse
-	(*ListVolumesRequest)(nil),          // 32: tidemark.v1.ListVolumesRequest
-	(*ListVolumesResponse)(nil),         // 33: tidemark.v1.ListVolumesResponse
-	(*WarmSnapshotRequest)(nil),         // 34: tidemark.v1.WarmSnapshotRequest
-	(*WarmSnapshotResponse)(nil),        // 35: tidemark.v1.WarmSnapshotResponse
-	(*GetAgentStatusRequest)(nil),       // 36: tidemark.v1.GetAgentStatusRequest
-	(*GetAgentStatusResponse)(nil),      // 37: tidemark.v1.GetAgentStatusResponse
-	(*AgentWait)(nil),                   // 38: tidemark.v1.AgentWait
-	nil,                                 // 39: tidemark.v1.Volume.FilesEntry
-	nil,                                 // 40: tidemark.v1.CreateVolumeRequest.FilesEntry
-	nil,                                 // 41: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	(*Terms)(nil),                       // 42: tidemark.v1.Terms
-	(*OpenedSandbox)(nil),               // 43: tidemark.v1.OpenedSandbox
-	(*Snapshot)(nil),                    // 44: tidemark.v1.Snapshot
-	(*Problem)(nil),                     // 45: tidemark.v1.Problem
-	(*InspectImageRequest)(nil),         // 46: tidemark.v1.InspectImageRequest
-	(*ImportImageRequest)(nil),          // 47: tidemark.v1.ImportImageRequest
-	(*InspectImageResponse)(nil),        // 48: tidemark.v1.InspectImageResponse
-	(*ImportImageResponse)(nil),         // 49: tidemark.v1.ImportImageResponse
+	(*ForkVolumeRequest)(nil),           // 21: tidemark.v1.ForkVolumeRequest
+	(*Fork)(nil),                        // 22: tidemark.v1.Fork
+	(*ForkVolumeResponse)(nil),          // 23: tidemark.v1.ForkVolumeResponse
+	(*RollBackVolumeRequest)(nil),       // 24: tidemark.v1.RollBackVolumeRequest
+	(*RollBackVolumeResponse)(nil),      // 25: tidemark.v1.RollBackVolumeResponse
+	(*ScheduleCheckpointsRequest)(nil),  // 26: tidemark.v1.ScheduleCheckpointsRequest
+	(*ScheduleCheckpointsResponse)(nil), // 27: tidemark.v1.ScheduleCheckpointsResponse
+	(*SuspendVolumeRequest)(nil),        // 28: tidemark.v1.SuspendVolumeRequest
+	(*SuspendVolumeResponse)(nil),       // 29: tidemark.v1.SuspendVolumeResponse
+	(*SetCordonRequest)(nil),            // 30: tidemark.v1.SetCordonRequest
+	(*SetCordonResponse)(nil),           // 31: tidemark.v1.SetCordonResponse
+	(*Qemu)(nil),                        // 32: tidemark.v1.Qemu
+	(*NoVm)(nil),                        // 33: tidemark.v1.NoVm
+	(*Firecracker)(nil),                 // 34: tidemark.v1.Firecracker
+	(*CloseVolumeRequest)(nil),          // 35: tidemark.v1.CloseVolumeRequest
+	(*CloseVolumeResponse)(nil),         // 36: tidemark.v1.CloseVolumeResponse
+	(*ListVolumesRequest)(nil),          // 37: tidemark.v1.ListVolumesRequest
+	(*ListVolumesResponse)(nil),         // 38: tidemark.v1.ListVolumesResponse
+	(*WarmSnapshotRequest)(nil),         // 39: tidemark.v1.WarmSnapshotRequest
+	(*WarmSnapshotResponse)(nil),        // 40: tidemark.v1.WarmSnapshotResponse
+	(*GetAgentStatusRequest)(nil),       // 41: tidemark.v1.GetAgentStatusRequest
+	(*GetAgentStatusResponse)(nil),      // 42: tidemark.v1.GetAgentStatusResponse
+	(*AgentWait)(nil),                   // 43: tidemark.v1.AgentWait
+	nil,                                 // 44: tidemark.v1.Volume.FilesEntry
+	nil,                                 // 45: tidemark.v1.CreateVolumeRequest.FilesEntry
+	nil,                                 // 46: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	nil,                                 // 47: tidemark.v1.RollBackVolumeRequest.LabelsEntry
+	(*Terms)(nil),                       // 48: tidemark.v1.Terms
+	(*OpenedSandbox)(nil),               // 49: tidemark.v1.OpenedSandbox
+	(*Snapshot)(nil),                    // 50: tidemark.v1.Snapshot
+	(*Problem)(nil),                     // 51: tidemark.v1.Problem
+	(*InspectImageRequest)(nil),         // 52: tidemark.v1.InspectImageRequest
+	(*ImportImageRequest)(nil),          // 53: tidemark.v1.ImportImageRequest
+	(*InspectImageResponse)(nil),        // 54: tidemark.v1.InspectImageResponse
+	(*ImportImageResponse)(nil),         // 55: tidemark.v1.ImportImageResponse
 }
 var file_agent_proto_depIdxs = []int32{
-	39, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
-	42, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
-	43, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
+	44, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
+	48, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
+	49, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
 	0,  // 3: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	40, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
+	45, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
 	0,  // 5: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
 	0,  // 6: tidemark.v1.ExtendVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	29, // 7: tidemark.v1.AttachFirecrackerRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	29, // 8: tidemark.v1.AttachVmRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	27, // 9: tidemark.v1.AttachVmRequest.qemu:type_name -> tidemark.v1.Qemu
-	41, // 10: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	29, // 11: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	27, // 12: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
-	28, // 13: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
-	44, // 14: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	34, // 7: tidemark.v1.AttachFirecrackerRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	34, // 8: tidemark.v1.AttachVmRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	32, // 9: tidemark.v1.AttachVmRequest.qemu:type_name -> tidemark.v1.Qemu
+	46, // 10: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	34, // 11: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	32, // 12: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
+	33, // 13: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
+	50, // 14: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	15, // 15: tidemark.v1.CaptureVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
-	44, // 16: tidemark.v1.AwaitCaptureResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	15, // 17: tidemark.v1.ScheduleCheckpointsRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
-	15, // 18: tidemark.v1.SuspendVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
-	0,  // 19: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
-	45, // 20: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
-	38, // 21: tidemark.v1.GetAgentStatusResponse.waits:type_name -> tidemark.v1.AgentWait
-	1,  // 22: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
-	3,  // 23: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
-	5,  // 24: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
-	7,  // 25: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
-	9,  // 26: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
-	11, // 27: tidemark.v1.AgentService.AttachVm:input_type -> tidemark.v1.AttachVmRequest
-	13, // 28: tidemark.v1.AgentService.SetVmPaused:input_type -> tidemark.v1.SetVmPausedRequest
-	15, // 29: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
-	17, // 30: tidemark.v1.AgentService.CaptureVolume:input_type -> tidemark.v1.CaptureVolumeRequest
-	19, // 31: tidemark.v1.AgentService.AwaitCapture:input_type -> tidemark.v1.AwaitCaptureRequest
-	21, // 32: tidemark.v1.AgentService.ScheduleCheckpoints:input_type -> tidemark.v1.ScheduleCheckpointsRequest
-	23, // 33: tidemark.v1.AgentService.SuspendVolume:input_type -> tidemark.v1.SuspendVolumeRequest
-	30, // 34: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
-	34, // 35: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
-	46, // 36: tidemark.v1.AgentService.InspectImage:input_type -> tidemark.v1.InspectImageRequest
-	47, // 37: tidemark.v1.AgentService.ImportImage:input_type -> tidemark.v1.ImportImageRequest
-	32, // 38: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
-	25, // 39: tidemark.v1.AgentService.SetCordon:input_type -> tidemark.v1.SetCordonRequest
-	36, // 40: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
-	2,  // 41: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
-	4,  // 42: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
-	6,  // 43: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
-	8,  // 44: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
-	10, // 45: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
-	12, // 46: tidemark.v1.AgentService.AttachVm:output_type -> tidemark.v1.AttachVmResponse
-	14, // 47: tidemark.v1.AgentService.SetVmPaused:output_type -> tidemark.v1.SetVmPausedResponse
-	16, // 48: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
-	18, // 49: tidemark.v1.AgentService.CaptureVolume:output_type -> tidemark.v1.CaptureVolumeResponse
-	20, // 50: tidemark.v1.AgentService.AwaitCapture:output_type -> tidemark.v1.AwaitCaptureResponse
-	22, // 51: tidemark.v1.AgentService.ScheduleCheckpoints:output_type -> tidemark.v1.ScheduleCheckpointsResponse
-	24, // 52: tidemark.v1.AgentService.SuspendVolume:output_type -> tidemark.v1.SuspendVolumeResponse
-	31, // 53: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
-	35, // 54: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
-	48, // 55: tidemark.v1.AgentService.InspectImage:output_type -> tidemark.v1.InspectImageResponse
-	49, // 56: tidemark.v1.AgentService.ImportImage:output_type -> tidemark.v1.ImportImageResponse
-	33, // 57: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
-	26, // 58: tidemark.v1.AgentService.SetCordon:output_type -> tidemark.v1.SetCordonResponse
-	37, // 59: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
-	41, // [41:60] is the sub-list for method output_type
-	22, // [22:41] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	50, // 16: tidemark.v1.AwaitCaptureResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	15, // 17: tidemark.v1.ForkVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
+	22, // 18: tidemark.v1.ForkVolumeRequest.children:type_name -> tidemark.v1.Fork
+	0,  // 19: tidemark.v1.ForkVolumeResponse.children:type_name -> tidemark.v1.Volume
+	18, // 20: tidemark.v1.ForkVolumeResponse.capture:type_name -> tidemark.v1.CaptureVolumeResponse
+	47, // 21: tidemark.v1.RollBackVolumeRequest.labels:type_name -> tidemark.v1.RollBackVolumeRequest.LabelsEntry
+	0,  // 22: tidemark.v1.RollBackVolumeResponse.volume:type_name -> tidemark.v1.Volume
+	18, // 23: tidemark.v1.RollBackVolumeResponse.capture:type_name -> tidemark.v1.CaptureVolumeResponse
+	15, // 24: tidemark.v1.ScheduleCheckpointsRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
+	15, // 25: tidemark.v1.SuspendVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
+	0,  // 26: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
+	51, // 27: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
+	43, // 28: tidemark.v1.GetAgentStatusResponse.waits:type_name -> tidemark.v1.AgentWait
+	1,  // 29: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
+	3,  // 30: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
+	5,  // 31: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
+	7,  // 32: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
+	9,  // 33: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
+	11, // 34: tidemark.v1.AgentService.AttachVm:input_type -> tidemark.v1.AttachVmRequest
+	13, // 35: tidemark.v1.AgentService.SetVmPaused:input_type -> tidemark.v1.SetVmPausedRequest
+	15, // 36: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
+	17, // 37: tidemark.v1.AgentService.CaptureVolume:input_type -> tidemark.v1.CaptureVolumeRequest
+	19, // 38: tidemark.v1.AgentService.AwaitCapture:input_type -> tidemark.v1.AwaitCaptureRequest
+	21, // 39: tidemark.v1.AgentService.ForkVolume:input_type -> tidemark.v1.ForkVolumeRequest
+	24, // 40: tidemark.v1.AgentService.RollBackVolume:input_type -> tidemark.v1.RollBackVolumeRequest
+	26, // 41: tidemark.v1.AgentService.ScheduleCheckpoints:input_type -> tidemark.v1.ScheduleCheckpointsRequest
+	28, // 42: tidemark.v1.AgentService.SuspendVolume:input_type -> tidemark.v1.SuspendVolumeRequest
+	35, // 43: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
+	39, // 44: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
+	52, // 45: tidemark.v1.AgentService.InspectImage:input_type -> tidemark.v1.InspectImageRequest
+	53, // 46: tidemark.v1.AgentService.ImportImage:input_type -> tidemark.v1.ImportImageRequest
+	37, // 47: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
+	30, // 48: tidemark.v1.AgentService.SetCordon:input_type -> tidemark.v1.SetCordonRequest
+	41, // 49: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
+	2,  // 50: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
+	4,  // 51: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
+	6,  // 52: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
+	8,  // 53: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
+	10, // 54: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
+	12, // 55: tidemark.v1.AgentService.AttachVm:output_type -> tidemark.v1.AttachVmResponse
+	14, // 56: tidemark.v1.AgentService.SetVmPaused:output_type -> tidemark.v1.SetVmPausedResponse
+	16, // 57: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
+	18, // 58: tidemark.v1.AgentService.CaptureVolume:output_type -> tidemark.v1.CaptureVolumeResponse
+	20, // 59: tidemark.v1.AgentService.AwaitCapture:output_type -> tidemark.v1.AwaitCaptureResponse
+	23, // 60: tidemark.v1.AgentService.ForkVolume:output_type -> tidemark.v1.ForkVolumeResponse
+	25, // 61: tidemark.v1.AgentService.RollBackVolume:output_type -> tidemark.v1.RollBackVolumeResponse
+	27, // 62: tidemark.v1.AgentService.ScheduleCheckpoints:output_type -> tidemark.v1.ScheduleCheckpointsResponse
+	29, // 63: tidemark.v1.AgentService.SuspendVolume:output_type -> tidemark.v1.SuspendVolumeResponse
+	36, // 64: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
+	40, // 65: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
+	54, // 66: tidemark.v1.AgentService.InspectImage:output_type -> tidemark.v1.InspectImageResponse
+	55, // 67: tidemark.v1.AgentService.ImportImage:output_type -> tidemark.v1.ImportImageResponse
+	38, // 68: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
+	31, // 69: tidemark.v1.AgentService.SetCordon:output_type -> tidemark.v1.SetCordonResponse
+	42, // 70: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
+	50, // [50:71] is the sub-list for method output_type
+	29, // [29:50] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -3039,14 +3466,19 @@ func file_agent_proto_init() {
 		(*CheckpointVolumeRequest_Qemu)(nil),
 		(*CheckpointVolumeRequest_NoVm)(nil),
 	}
-	file_agent_proto_msgTypes[34].OneofWrappers = []any{}
+	file_agent_proto_msgTypes[24].OneofWrappers = []any{
+		(*RollBackVolumeRequest_Capture)(nil),
+		(*RollBackVolumeRequest_Snapshot)(nil),
+		(*RollBackVolumeRequest_Start)(nil),
+	}
+	file_agent_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

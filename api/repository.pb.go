@@ -1048,6 +1048,7 @@ type Terms struct {
 	DeadlineUnixMs int64                  `protobuf:"varint,7,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`                                  // the time after which the host may no longer write
 	Sandbox        string                 `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                                        // the one that the grant named, if any
 	TakeOver       uint64                 `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`                                                     // the generation that its open could depose
+	MayRollBack    bool                   `protobuf:"varint,63,opt,name=may_roll_back,json=mayRollBack,proto3" json:"may_roll_back,omitempty"`                                          // the host's agent may roll that sandbox back; see RollBackVolume
 	RootVersion    uint32                 `protobuf:"varint,8,opt,name=root_version,json=rootVersion,proto3" json:"root_version,omitempty"`                                             // of the root key under which `key` was made; 0 in the holds of earlier versions
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1144,6 +1145,13 @@ func (x *Terms) GetTakeOver() uint64 {
 		return x.TakeOver
 	}
 	return 0
+}
+
+func (x *Terms) GetMayRollBack() bool {
+	if x != nil {
+		return x.MayRollBack
+	}
+	return false
 }
 
 func (x *Terms) GetRootVersion() uint32 {
@@ -5922,7 +5930,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b.\x105\"2\n" +
 	"\x04Mark\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\x03R\x04step\"\x81\x03\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\"\xa5\x03\n" +
 	"\x05Terms\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -5933,7 +5941,8 @@ const file_repository_proto_rawDesc = "" +
 	"hostLabels\x12(\n" +
 	"\x10deadline_unix_ms\x18\a \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +
 	"\asandbox\x18= \x01(\tR\asandbox\x12\x1b\n" +
-	"\ttake_over\x18> \x01(\x04R\btakeOver\x12!\n" +
+	"\ttake_over\x18> \x01(\x04R\btakeOver\x12\"\n" +
+	"\rmay_roll_back\x18? \x01(\bR\vmayRollBack\x12!\n" +
 	"\froot_version\x18\b \x01(\rR\vrootVersion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

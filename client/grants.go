@@ -29,6 +29,8 @@ type Grant struct {
 	// Labels go on every snapshot. HostLabels names further ones, whose values the host may choose.
 	Labels     map[string]string
 	HostLabels []string
+	// MayRollBack lets the host's agent take the sandbox that it writes back to an earlier checkpoint.
+	MayRollBack bool
 
 	// Sandbox is the ID of a sandbox to open, in place of a snapshot. It must be in Namespace.
 	Sandbox string
@@ -64,7 +66,7 @@ func NewSigner(apiKey string) (*Signer, error) {
 func (s *Signer) Sign(g Grant) (string, error) {
 	claims := apikey.Grant{
 		Host: g.Host, Token: g.Token, Snapshot: g.Snapshot, Sandbox: g.Sandbox, TakeOver: g.TakeOver,
-		Namespace: g.Namespace, Labels: g.Labels, HostLabels: g.HostLabels,
+		Namespace: g.Namespace, Labels: g.Labels, HostLabels: g.HostLabels, MayRollBack: g.MayRollBack,
 		NewSandbox: g.NewSandbox, Source: g.Source, TTLMs: milliseconds(g.TTL),
 	}
 	if name, none := ids.ParseSandboxName(g.NewSandbox); none == nil && g.Namespace == "" {
@@ -91,7 +93,7 @@ func ParseGrant(text string) (Grant, error) {
 	}
 	g := Grant{
 		Host: claims.Host, Token: claims.Token, Snapshot: claims.Snapshot, Sandbox: claims.Sandbox, TakeOver: claims.TakeOver,
-		Namespace: claims.Namespace, Labels: claims.Labels, HostLabels: claims.HostLabels,
+		Namespace: claims.Namespace, Labels: claims.Labels, HostLabels: claims.HostLabels, MayRollBack: claims.MayRollBack,
 		NewSandbox: claims.NewSandbox, Source: claims.Source, TTL: time.Duration(claims.TTLMs) * time.Millisecond,
 	}
 	if claims.DeadlineMs != 0 {

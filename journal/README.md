@@ -148,7 +148,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [When to merge, and what](merge-policy.md)
 - [Merging the ancestors of many forks once](shared-merges.md)
 - [A checkpoint's two moments: captured, and durable](captured-and-durable.md)
-- [Forking and rolling back on the host: a design](forks-on-the-host.md)
+- [Forking and rolling back on the host](forks-on-the-host.md)
 - [Working sets: a list of pages, and no copy of them](working-sets.md)
 - [Crowds, herds and disks alone](crowds-and-herds.md)
 - [Storing a working set together](storing-working-sets-together.md)

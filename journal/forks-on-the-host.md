@@ -1,11 +1,11 @@
 # Forking and rolling back on the host, from a capture
 
-This is a design, with [two models](../lab/model/hostfork_test.go). **None of it is built.** Today a fork waits until its parent's [capture](captured-and-durable.md) is durable.
+`ForkVolume` and `RollBackVolume` work from a [capture](captured-and-durable.md) that need not be durable. [Two models](../lab/model/hostfork_test.go) came first.
 
 ## The problem
 
-Twenty forks of a running VM answered after 1.56 s, against 0.75 s on local files, and 0.44 s of that was the wait for the bucket. A rollback takes seven calls, and cannot reach the point
-at which its sandbox was forked. While the bucket is away, neither works at all.
+Twenty forks of a running VM answered after 1.56 s, against 0.75 s on local files, and 0.44 s of that was the wait for the bucket. A rollback took seven calls, and could not reach the point
+at which its sandbox was forked. While the bucket was away, neither worked at all.
 
 ## The options for a fork
 
@@ -19,8 +19,8 @@ at which its sandbox was forked. While the bucket is away, neither works at all.
 ## A fork's steps
 
 1. Retain the parent's base, and link the generations up to the capture, with their checksums, into the child's directory. Write the child's record, which names the same owner in the journal of holds. No call is made.
-2. The children of one capture share one memory image, which has its own links. An image needs an identity that is no layer's ID, since `.tidemark.captured`, `IsAsOpened` and Firecracker's base all compare heads. The prefetcher must push no page of the chain that the links hide.
-3. Once the capture is durable, the child moves to its chain, as the parent does in its last step, and drops the links. After a restart it pins that by the capture's receipt.
+2. The children of one capture share one memory image, which has its own links. An image needs an identity that is no layer's ID, since `.tidemark.captured`, `IsAsOpened` and Firecracker's base all compare heads. The prefetcher reads the chain, so `FS.Push` lays the captured pages over whatever it is given.
+3. Once the capture is durable, the child moves to its chain, as the parent does in its last step, and drops the links. If the agent dies just then, and the parent has gone further still, the child keeps its links.
 4. The child's first checkpoint waits for the capture's outcome. After a failure it still has the links, and so saves those bytes itself.
 5. A child that is to be a sandbox is created by that checkpoint, as with `--save-as`. If the name has been taken meanwhile, the checkpoint fails, and the child keeps its writes.
 
@@ -43,8 +43,26 @@ They have 994 and 79 states, and leave out the bytes, the quotas' arithmetic and
 
 The catalog cannot see that a checkpoint has old files, so the last rule binds only a rollback that says what it is. A writer can always save whatever it likes.
 
-## Not settled
+## What building it settled
 
-- A volume that rolls back keeps its name, so either its ID changes under its callers' handles, or an overlay must be replaceable in place.
-- The disk's budget counts a generation once for each link.
-- Under grants, the child's holds have its parent's terms, and so its parent's sandbox. Step 5 needs terms that a node derives for the new one.
+| Question | Chosen | Not chosen |
+|---|---|---|
+| A volume that rolls back | It is a new volume with a new ID, whose record names the old one. That one write is the rollback. The old volume saves its captures with no name, and then hands over its place and its receipts. | An overlay that is replaced in place. The kernel's pages, the memory image and all notes about the VM go by the ID, and each would need its own undoing. Or writing the old bytes back, which takes as long as there are changes. |
+| How a generation knows that it is shared | A flag that is never cleared, which a new process sets from the files' counts of links | The count alone. A sibling that has just dropped its links may still be reading. |
+| A target in the held chain | A chain of the first layers, on the same hold. The record lists the checkpoints that end in those. | A pin, which needs the bucket |
+| Which hold's terms count | The target's hold may be older, or another sandbox's. So the hold with the latest terms becomes the new volume's extension. | |
+| A child's sandbox under grants | The scheduler creates it empty, and extends the child, as for `--save-as`. That needs nothing new of a node. | Terms that a node derives from a prefix |
+| The disk's budget | A delta that has other links when it is loaded counts against no share | Once for each link, by which twenty children of a large capture could not write |
+| Too many descriptors | Each child opens every generation. If they would take the pool's reserve, the fork waits until the capture is durable. | A refusal |
+| The fork point | A child keeps a hold on it for life. A volume that was opened reaches it through its chain, its image or a pin. | A hold for those too, which would keep every merged layer of a long-lived volume |
+
+A volume's next checkpoint after a fork or a rollback waits on the same channel as it would for an earlier checkpoint of its own. So the order needed no new rule.
+
+`TestForksEqualByteArraysThroughEverything` forks and rolls back at random while the process dies, the disk fills and uploads are refused. `TestRandomWorkWithForks` does so with real agents, which it kills.
+
+## What is left
+
+- A memory image keeps its links until its last VM ends, although the capture's layer has the same pages by then.
+- A child whose parent is discarded saves the parent's capture itself, and so does each of its siblings.
+- A capture's memory cannot be offloaded while a fork shares generations of a capture that has failed.
+- `may_roll_back` binds the agent, and no node checks it.

@@ -607,3 +607,9 @@ A head is now continued by [increments](increments.md), so a test that puts back
 | `TestAHeadThatLacksOnlyTheLastPublishDoesNotReplaceTheLastDisk`, `TestALogThatIsBehindAnotherBucketsRecordIsNotTakenForWhole`, `TestAnOldHeadDoesNotReplaceTheLastDisk`, `TestASalvageOfDisksGivesUpNoLastSnapshotThatABackupHas`, `TestASalvageTakesNoLogForWholeThatIsBehindItsOwnDisk`, and the users of `localtest.KeepHead` | The rollback puts back the increments of that moment too. Their checks are unchanged. |
 | `TestAShardThatCannotWriteItsHeadStopsNoOtherShardsSaves` | The store refuses that shard's increments too. |
 | `TestADeleteIsDatedFromBeforeTheLastOwnershipRecord` | An increment does not count as a record, which keeps it as strict. |
+
+## Generations that forks share
+
+| Test | What became of it |
+|---|---|
+| `TestAFoldedGenerationThatComesBackHidesNothing` | It saves its generation by hard links, and now makes those after the overlay is opened. A generation with links at the open counts as [shared](forks-on-the-host.md), and is not folded. Its checks are the same. |

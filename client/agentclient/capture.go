@@ -13,14 +13,18 @@ import (
 // CaptureVolume sends a token and looks the volume's ID up, as CheckpointVolume does.
 func (c *Client) CaptureVolume(ctx context.Context, req *api.CaptureVolumeRequest) (*api.CaptureVolumeResponse, error) {
 	req = proto.CloneOf(req)
-	if req.Checkpoint != nil {
-		req.Checkpoint.IdIsLookedUp = req.Checkpoint.Id == 0 && req.Checkpoint.Token != "" // as in CheckpointVolume
-		req.Checkpoint.Token = cmp.Or(req.Checkpoint.Token, rand.Text())
-	}
-	if err := c.identifyIn(ctx, req.Checkpoint); err != nil {
+	if err := c.completeCapture(ctx, req.Checkpoint); err != nil {
 		return nil, err
 	}
 	return c.AgentServiceClient.CaptureVolume(ctx, req)
+}
+
+func (c *Client) completeCapture(ctx context.Context, req *api.CheckpointVolumeRequest) error {
+	if req != nil {
+		req.IdIsLookedUp = req.Id == 0 && req.Token != "" // as in CheckpointVolume
+		req.Token = cmp.Or(req.Token, rand.Text())
+	}
+	return c.identifyIn(ctx, req)
 }
 
 // A Capture is a checkpoint that later writes cannot get into. It is not saved until Durable has returned its snapshot.
@@ -36,7 +40,12 @@ func (c *Client) Capture(ctx context.Context, req *api.CheckpointVolumeRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return &Capture{CaptureVolumeResponse: resp, client: c, volume: req.Name}, nil
+	return c.CaptureOf(req.Name, resp), nil
+}
+
+// CaptureOf returns a handle for the capture in the reply to a fork or a rollback of a volume.
+func (c *Client) CaptureOf(volume string, reply *api.CaptureVolumeResponse) *Capture {
+	return &Capture{CaptureVolumeResponse: reply, client: c, volume: volume}
 }
 
 // Durable waits for the capture's snapshot. It can be called again, also after the volume is closed.

@@ -78,12 +78,23 @@ func (a *agent) AwaitCapture(ctx context.Context, req *api.AwaitCaptureRequest) 
 		return nil, err
 	}
 	token := captureToken(req.Token)
-	v, notOpen := a.findVolume(req.Name, req.Id)
-	if notOpen != nil {
+	v := a.manager.Volume(req.Name)
+	if req.Id != 0 {
+		v = a.manager.Successor(req.Name, req.Id)
+	}
+	if v == nil {
 		snapshot, err := a.manager.CapturedBeforeClose(ctx, req.Name, closedID(req.Id), token)
 		return &api.AwaitCaptureResponse{Snapshot: snapshot}, err
 	}
 	snapshot, err := v.AwaitCapture(ctx, token)
+	for errors.Is(err, volume.ErrUnknownCapture) || errors.Is(err, volume.ErrClosed) { // A rollback may just have moved its receipt.
+		next := a.manager.Successor(v.Name(), v.ID())
+		if next == nil || next == v {
+			break
+		}
+		v = next
+		snapshot, err = v.AwaitCapture(ctx, token)
+	}
 	if errors.Is(err, volume.ErrUnknownCapture) { // A close may just have moved its receipt.
 		snapshot, err = a.manager.CapturedBeforeClose(ctx, v.Name(), v.ID(), token)
 	}

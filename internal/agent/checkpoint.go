@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -92,6 +93,9 @@ func (a *agent) take(ctx context.Context, v *volume.Volume, req *api.CheckpointV
 		review <- a.prefetcher.Review(v)
 	}()
 	c, err := a.capture(ctx, v, req)
+	if errors.Is(err, vmm.ErrUntracked) && ctx.Err() != nil { // There was no time left for the other way.
+		err = ctx.Err()
+	}
 	if err != nil {
 		return captured{}, err
 	}

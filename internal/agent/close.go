@@ -83,15 +83,20 @@ func (a *agent) awaitNoOtherVM(ctx context.Context, v *volume.Volume, own int) e
 }
 
 func awaitNoUse(ctx context.Context, v *volume.Volume, describe func(*volume.Volume) string) error {
+	if use := awaitNoUser(ctx, v, describe); use != "" {
+		return api.Errorf(api.VolumeInUse, "volume %s stays open, because %s; end its VM first, or close it with --discard", v.Name(), use)
+	}
+	return nil
+}
+
+// awaitNoUser waits briefly until describe returns "", and returns what that has said last.
+func awaitNoUser(ctx context.Context, v *volume.Volume, describe func(*volume.Volume) string) string {
 	ctx, cancel := context.WithTimeout(ctx, exitGrace)
 	defer cancel()
 	for delay := time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {
 		use := describe(v)
-		if use == "" {
-			return nil
-		}
-		if !clock.Sleep(ctx, delay) {
-			return api.Errorf(api.VolumeInUse, "volume %s stays open, because %s; end its VM first, or close it with --discard", v.Name(), use)
+		if use == "" || !clock.Sleep(ctx, delay) {
+			return use
 		}
 	}
 }
@@ -101,6 +106,11 @@ func (a *agent) describeUse(v *volume.Volume) string {
 	if a.locks.isHeld(captureKey(v)) {
 		return "a checkpoint is being captured"
 	}
+	return a.describeUsers(v)
+}
+
+// describeUsers is describeUse for processes other than the agent.
+func (a *agent) describeUsers(v *volume.Volume) string {
 	if use := a.fs.DescribeUse(v); use != "" {
 		return use
 	}
@@ -133,14 +143,18 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 		a.peers.Join(chain.Source) // the sandbox's next host can then get the layers that were made here
 	}
 	a.fs.Remove(v)
-	err := v.Close(ctx)
-	if err == nil {
-		a.notes.Forget(v)
-		a.trackers.Forget(v)
-		a.firecrackers().Forget(v)
-		err = errors.Join(a.endSchedule(v), os.RemoveAll(a.qemuDir(v)), a.vms.Forget(v))
+	if err := v.Close(ctx); err != nil {
+		return err
 	}
-	return err
+	return a.forgetVolume(v)
+}
+
+// forgetVolume drops what the agent knows about a volume that has been closed or replaced.
+func (a *agent) forgetVolume(v *volume.Volume) error {
+	a.notes.Forget(v)
+	a.trackers.Forget(v)
+	a.firecrackers().Forget(v)
+	return errors.Join(a.endSchedule(v), os.RemoveAll(a.qemuDir(v)), a.vms.Forget(v))
 }
 
 // removeLeftovers removes the schedules and the VMs' records of volumes that have ended without removeVolume, as in a reboot.

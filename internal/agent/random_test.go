@@ -54,16 +54,26 @@ type sandbox struct {
 	// With captures, most checkpoints are waited for only later.
 	captures bool
 	waiting  []waitingCapture
+	forks    bool
 }
 
 // TestRandomWork compares volumes on two hosts with byte arrays, while the agents and
 // the nodes are killed. No call and no read or write may fail.
-func TestRandomWork(t *testing.T) { workAtRandom(t, false) }
+func TestRandomWork(t *testing.T) { workAtRandom(t, plainly) }
 
 // TestRandomWorkWithCaptures also requires that each capture becomes a snapshot of just its own files.
-func TestRandomWorkWithCaptures(t *testing.T) { workAtRandom(t, true) }
+func TestRandomWorkWithCaptures(t *testing.T) { workAtRandom(t, withCaptures) }
 
-func workAtRandom(t *testing.T, captures bool) {
+// A style says which calls the sandboxes make beside the plain ones.
+type style int
+
+const (
+	plainly style = iota
+	withCaptures
+	withForks
+)
+
+func workAtRandom(t *testing.T, style style) {
 	w := newWorld(t, 3)
 	hosts := []host{w.startHost("--cache-size", "16MiB"), w.startHost()}
 	first := files{"memory": noise(randomFileBytes), "disk": noise(randomFileBytes)}
@@ -73,7 +83,8 @@ func workAtRandom(t *testing.T, captures bool) {
 	var stop atomic.Bool
 	var group sync.WaitGroup
 	for i := range sandboxes {
-		s := &sandbox{h: hosts[i%2], name: fmt.Sprint("vm", i), random: rand.New(rand.NewPCG(*seed, uint64(i))), saved: all, captures: captures}
+		s := &sandbox{h: hosts[i%2], name: fmt.Sprint("vm", i), random: rand.New(rand.NewPCG(*seed, uint64(i))), saved: all}
+		s.captures, s.forks = style >= withCaptures, style >= withForks
 		group.Go(func() {
 			err := s.fork()
 			for err == nil && !stop.Load() {
@@ -154,6 +165,8 @@ func (s *sandbox) step() error {
 		return s.resize()
 	case choice < 186:
 		return s.replaceState()
+	case choice < 192 && s.forks:
+		return s.branch()
 	case choice < 197 && s.captures:
 		return s.capture()
 	case choice < 199:

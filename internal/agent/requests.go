@@ -28,6 +28,9 @@ func essenceOf(req volumeRequest) volumeRequest {
 	case *api.OpenVolumeRequest:
 		req.ForkOfId = 0
 		req.Grant = essenceOfGrant(req.Grant)
+	case *api.RollBackVolumeRequest:
+		req.Id = 0
+		req.Grant = essenceOfGrant(req.Grant)
 	case *api.CreateVolumeRequest:
 		req.Grant = essenceOfGrant(req.Grant)
 	}

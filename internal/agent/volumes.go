@@ -114,7 +114,7 @@ func (a *agent) findVolume(name string, id uint64) (*volume.Volume, error) {
 		return nil, api.Errorf(api.NotFound, "no volume %q is open", name)
 	}
 	if id != 0 && id != v.ID() {
-		return nil, api.Errorf(api.NotFound, "the volume %q with the ID %d has been closed, and another volume has its name now", name, id)
+		return nil, api.Errorf(api.NotFound, "the volume %q with the ID %d has been closed or rolled back, and another volume has its name now", name, id)
 	}
 	return v, nil
 }
@@ -183,7 +183,7 @@ func (a *agent) addVolume(ctx context.Context, name string, req volumeRequest, m
 		return nil, err
 	}
 	if a.isCordoned() {
-		return nil, api.Errorf(api.HostCordoned, "this host takes no new volumes; use another, or run `tidemark agent uncordon`")
+		return nil, errCordoned()
 	}
 	err = a.manager.CheckTokenUnspent(name, opening)
 	if err != nil {
@@ -195,7 +195,7 @@ func (a *agent) addVolume(ctx context.Context, name string, req volumeRequest, m
 	}
 	v, err := makeVolume(o)
 	if errors.Is(err, layer.ErrIndexTooLarge) {
-		err = fmt.Errorf("%w; the indexes get an eighth of the agent's --max-memory, so raise that, close volumes, or use another host", err)
+		err = adviseAboutIndexes(err)
 	}
 	if err != nil {
 		return nil, err
@@ -210,6 +210,14 @@ func (a *agent) addVolume(ctx context.Context, name string, req volumeRequest, m
 	a.fs.Add(v)
 	a.prefetcher.Start(v)
 	return v, nil
+}
+
+func errCordoned() error {
+	return api.Errorf(api.HostCordoned, "this host takes no new volumes; use another, or run `tidemark agent uncordon`")
+}
+
+func adviseAboutIndexes(err error) error {
+	return fmt.Errorf("%w; the indexes get an eighth of the agent's --max-memory, so raise that, close volumes, or use another host", err)
 }
 
 // handOver returns the reply to a request that has made or found a volume. With no token, a repeat looks like
@@ -332,6 +340,7 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 		Recovered:    v.IsRecovered(),
 		KeepsState:   v.KeepsState(),
 	}
+	described.SaveAs = status.SaveAs
 	described.WaitingCaptures = int32(status.WaitingCaptures)
 	described.CheckpointEveryMs = a.scheduleOf(v).GetEveryMs()
 	for _, file := range v.Files() {

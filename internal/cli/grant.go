@@ -40,6 +40,7 @@ window, and only once. docs/how-to/grants.md has the rules.`,
 	flags.StringVar(&g.Host, "host", "", "the `name` in the host's certificate")
 	flags.StringVar(&g.Snapshot, "snapshot", "", "the `ID` of the snapshot that it may pin")
 	flags.StringVar(&g.Sandbox, "sandbox", "", "the `ID` of the sandbox that it may open; give its --namespace too")
+	flags.BoolVar(&g.MayRollBack, "may-roll-back", false, "allow \"volume rollback\" of the sandbox that the host writes")
 	flags.Uint64Var(&g.TakeOver, "take-over", 0, "the `GENERATION` of the sandbox's writer, which it may depose")
 	flags.StringVar(&g.NewSandbox, "new-sandbox", "", "the `NAME` of a sandbox that it may create and open; give --from too")
 	flags.StringVar(&g.Source, "from", "", "the `ID` of the snapshot or sandbox that the new sandbox starts from")

@@ -26,6 +26,7 @@ var scenarios = []scenario{
 	{"long", false, (*bench).long},
 	{"move", false, (*bench).move},
 	{"turns", true, (*bench).turns},
+	{"branch", true, (*bench).branch},
 	{"tail", true, (*bench).tail},
 	{"resume", true, (*bench).resume},
 	{"template", true, (*bench).template},

@@ -186,7 +186,12 @@ func (f *floor) starter(ctx context.Context) (func() (*guest.VM, error), error) 
 
 // overlayStarter is like starter, but needs no room for a copy. The guest's writes go to an overlay.
 func (f *floor) overlayStarter(ctx context.Context) (func() (*guest.VM, error), error) {
-	overlay := filepath.Join(f.dir, "overlay")
+	return f.starterOver(ctx, "overlay")
+}
+
+// starterOver is overlayStarter with a name for the overlay.
+func (f *floor) starterOver(ctx context.Context, name string) (func() (*guest.VM, error), error) {
+	overlay := filepath.Join(f.dir, name)
 	_, err := testbed.Output(f.bed.Command(ctx, "qemu-img", "create", "-q", "-f", "qcow2", "-F", "raw", "-b", "disk", overlay))
 	return f.starterOn(ctx, "format=qcow2,file="+overlay), err
 }

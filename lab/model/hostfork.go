@@ -1,6 +1,6 @@
 package model
 
-// The model "hostFork" is of a design that the agent does not have yet; see journal/forks-on-the-host.md. A volume has
+// The model "hostFork" is of volume.Manager.Fork; see journal/forks-on-the-host.md. A volume has
 // captured a step, and is forked before that is durable. The child gets the parent's hold, and links to the capture's files.
 
 // The layers are the parent's base, its capture, and the child's first checkpoint.

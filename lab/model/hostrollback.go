@@ -1,6 +1,6 @@
 package model
 
-// The model "hostRollback" is of a design that the agent does not have yet; see journal/forks-on-the-host.md. A
+// The model "hostRollback" is of volume.Manager.RollBack; see journal/forks-on-the-host.md. A
 // sandbox's writer goes back to an earlier checkpoint at once, and tells the catalog by a checkpoint of those files.
 
 // What the sandbox's head has.

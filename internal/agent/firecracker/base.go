@@ -79,7 +79,7 @@ func (c Capturer) beganWithMemoryOf(v *volume.Volume, pid int, identity string) 
 	if writer := c.FS.MemoryWriter(v); writer != "" {
 		return writer == identity
 	}
-	return !memory.IsWritten() && v.Status().Head == image.Head()
+	return memory.IsUnwritten()
 }
 
 // fetch brings all of a memory file into the host's cache.

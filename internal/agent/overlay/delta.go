@@ -67,6 +67,7 @@ type delta struct {
 	sums       *sums
 	dir        *directory
 	generation *generation
+	isLinked   bool // it had other links when it was loaded, so it counts against no share of the disk
 
 	// asking is held while the kernel is asked for a failed writeback, of which it tells only once.
 	asking      sync.Mutex

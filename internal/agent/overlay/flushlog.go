@@ -147,6 +147,7 @@ func (g *generation) loadEntry(entry logEntry) error {
 	d.untidy = true
 	d.sums = &sums{} // they went with the boot
 	d.generation = g
+	d.noteLinks()
 	g.nextFile = max(g.nextFile, entry.Stem+1)
 	g.parent.budget.count(d, 1)
 	g.all()[d.name] = d // nobody reads the map yet

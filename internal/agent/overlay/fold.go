@@ -28,7 +28,7 @@ func (o *Overlay) Fold(ctx context.Context, first, last uint64) error {
 			continue
 		}
 		err := o.foldInto(ctx, oldest, g)
-		if err == errNoRoomToFold {
+		if err == errNoRoomToFold || err == errShared {
 			oldest = g // later generations are still folded, or they would fill the disk
 		} else if err != nil {
 			return err
@@ -39,6 +39,8 @@ func (o *Overlay) Fold(ctx context.Context, first, last uint64) error {
 
 // foldInto copies a generation into the one below it, and drops it.
 func (o *Overlay) foldInto(ctx context.Context, below, g *generation) error {
+	o.sharing.Lock()
+	defer o.sharing.Unlock()
 	v, err := o.View(g.number)
 	if err != nil {
 		return err
@@ -46,6 +48,9 @@ func (o *Overlay) foldInto(ctx context.Context, below, g *generation) error {
 	defer v.Release()
 	if len(g.all()) == 0 {
 		return o.drop(g, o.inventory.remove) // it has no changes that could come back
+	}
+	if below.shared.Load() || g.shared.Load() {
+		return errShared
 	}
 	end, fits := o.dir.budget.disk.Disk().BeginCopy(growth(below, g))
 	if !fits {

@@ -24,6 +24,7 @@ type generation struct {
 	parent  *directory
 	views   atomic.Int64 // its files stay open while a View has it
 	frozen  atomic.Bool  // the budget refuses no change to it
+	shared  atomic.Bool  // another directory may have its files, so it must not change; see share.go
 	written atomic.Int64 // the size of its Written blocks
 
 	creating sync.Mutex
@@ -122,6 +123,7 @@ func (g *generation) loadDelta(stem string) error {
 		return err
 	}
 	d.generation = g
+	d.noteLinks()
 	g.parent.budget.count(d, 1)
 	g.all()[d.name] = d // nobody reads the map yet
 	return nil

@@ -58,6 +58,10 @@ type Overlay struct {
 	// freeze. Nobody waits for the base while holding it.
 	freezing sync.RWMutex
 
+	// sharing is read-locked by each Shared, and locked while a frozen generation is dropped or changed. It guards included.
+	sharing  sync.RWMutex
+	included uint64 // as in Options
+
 	mu      sync.RWMutex
 	current *View // nil once closed
 }
@@ -72,6 +76,8 @@ type Options struct {
 	Frozen uint64
 	// Captured has the later generations of which the caller may yet ask for a View, even if they have no changes.
 	Captured []uint64
+	// Inherited is the last generation that LinkInto may have made. Those stay as they are, and their numbers are not used again.
+	Inherited uint64
 	// Volatile names a file of which Flush keeps only the size, such as a VM's memory.
 	// Its blocks count as captured; see room.Share.
 	Volatile string
@@ -117,17 +123,20 @@ func openWith(path string, base Base, options Options, load loader) (*Overlay, e
 			generations = slices.Insert(generations, i, newGeneration(dir, number))
 		}
 	}
-	last := max(options.Included, options.Frozen, used)
+	last := max(options.Included, options.Frozen, options.Inherited, used)
 	if len(generations) > 0 {
 		last = max(last, generations[len(generations)-1].number)
 	}
 	for _, g := range generations {
 		list.note(g)
 		g.frozen.Store(true)
+		if g.number <= options.Inherited {
+			g.shared.Store(true)
+		}
 	}
 	dir.budget.mapBytes.admitLoaded()
 	dir.budget.deltas.admitLoaded()
-	o := &Overlay{dir: dir, inventory: list, log: newFlushLog(dir, options.Volatile)}
+	o := &Overlay{dir: dir, inventory: list, log: newFlushLog(dir, options.Volatile), included: options.Included}
 	o.Writer = o.WriterOf(Newest)
 	o.current = newView(base, append(generations, newGeneration(dir, last+1)))
 	// The kernel tells a new descriptor of a failure of which it has told nobody yet.
@@ -229,6 +238,8 @@ func (o *Overlay) Freeze() (number uint64, err error) {
 // removes those. The caller must have recorded that for the next Open.
 func (o *Overlay) Rebase(base Base, included uint64) error {
 	var dropped []*generation
+	o.sharing.Lock()
+	o.included = included
 	err := o.replace(func(v *View) *View {
 		n := v.countThrough(included)
 		dropped = v.generations[:n]
@@ -237,6 +248,7 @@ func (o *Overlay) Rebase(base Base, included uint64) error {
 		}
 		return newView(base, slices.Clone(v.generations[n:]))
 	})
+	o.sharing.Unlock()
 	o.inventory.forgetThrough(included)
 	for _, g := range dropped {
 		_ = g.remove() // this is quick while its files are open, and the next Open repeats it

@@ -108,11 +108,11 @@ func TestAFoldedGenerationThatComesBackHidesNothing(t *testing.T) {
 	dir, options := writeGenerations(t, "v1", "v2", "v3")
 	saved := filepath.Join(t.TempDir(), "saved")
 	must(t, os.Mkdir(saved, 0o700))
+	o, err := Open(dir, ones{}, options) // It would take a generation that has links already for a fork's, and not fold that.
+	must(t, err)
 	for _, name := range []string{"0.map", "0.data"} { // links, since the data file is huge and sparse
 		must(t, os.Link(filepath.Join(generationDir(dir, 2), name), filepath.Join(saved, name)))
 	}
-	o, err := Open(dir, ones{}, options)
-	must(t, err)
 	must(t, o.Fold(t.Context(), 1, 3))
 	o.Close()
 	must(t, os.Rename(saved, generationDir(dir, 2)))

@@ -27,6 +27,9 @@ func (d *delta) checkWrite(from, to int64) (end func(), err error) {
 // countWritten notes that the delta's Written blocks have grown by some bytes, which may be negative.
 func (d *delta) countWritten(bytes int64) {
 	d.generation.written.Add(bytes)
+	if d.isLinked {
+		return
+	}
 	if b := d.dir.budget; d.name == b.memoryFile {
 		b.disk.CountCaptured(bytes)
 	} else {

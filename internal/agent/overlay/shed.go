@@ -18,7 +18,7 @@ import (
 // The caller must have no View, because these functions wait for the readers of what they free.
 
 // RebaseFile is Rebase for one file. The new base must have that file as a frozen generation has it,
-// and the others as the present base does. The caller must have recorded it for the next Open.
+// and the others as the present base does. The caller must have called CheckUnshared, and recorded the base for the next Open.
 //
 // The generations forget the file from the oldest on, so RebaseFile can fail or be killed at any point.
 func (o *Overlay) RebaseFile(ctx context.Context, base Base, name string, through uint64) error {
@@ -85,6 +85,7 @@ func (o *Overlay) movePart(ctx context.Context, name string, part layer.Extent, 
 }
 
 // changeUnseen changes a file's deltas up to a generation, oldest first, once all reads that have begun so far have ended.
+// It leaves out the shared ones.
 func (o *Overlay) changeUnseen(ctx context.Context, name string, through uint64, apply func(*delta) error) error {
 	var generations []*generation
 	err := o.replace(func(v *View) *View {
@@ -100,8 +101,10 @@ func (o *Overlay) changeUnseen(ctx context.Context, name string, through uint64,
 			return fmt.Errorf("waiting for the volume's readers: %w", context.Cause(ctx))
 		}
 	}
+	o.sharing.Lock()
+	defer o.sharing.Unlock()
 	for _, g := range generations {
-		if g.all()[name] == nil {
+		if g.all()[name] == nil || g.shared.Load() {
 			continue
 		}
 		c := change{name: name, apply: func(d *delta, _ fetched) error { return apply(d) }}

@@ -153,6 +153,9 @@ func (m *memory) use() {
 	if !mustLoad && wasUsed {
 		return
 	}
+	if !wasUsed {
+		go func() { m.report("pushing captured pages", m.pushCaptured()) }()
+	}
 	go func() {
 		<-m.listed
 		if mustLoad {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
 	"syscall"
@@ -20,10 +21,14 @@ import (
 type adoption struct {
 	m      *Manager
 	chains map[string]*chain // by the owner of their hold
+	// prefixes are the chains that have no hold of their own.
+	prefixes []*chain
 	// unknown has a channel for each volume of which no record can be read. It is closed with that volume.
 	unknown []chan struct{}
 	// opened has the places that came with the images' holds.
 	opened []client.SandboxWriter
+	// replaced has the IDs of the volumes that later ones have replaced in rollbacks.
+	replaced map[uint64]bool
 	// hasServed says that a volume was opened in this boot, so an earlier Manager has sorted out those of the last.
 	hasServed bool
 	// publishes is client.JournalPublishes for the Manager's journal.
@@ -32,7 +37,7 @@ type adoption struct {
 
 // adopt loads all images and volumes, and has their holds recovered in the background.
 func (m *Manager) adopt(journal string) error {
-	a := adoption{m: m, chains: map[string]*chain{}}
+	a := adoption{m: m, chains: map[string]*chain{}, replaced: map[uint64]bool{}}
 	a.publishes = sync.OnceValue(func() map[string]*api.PublishRequest { return client.JournalPublishes(journal) })
 	volumes, err := m.listVolumes()
 	if err != nil {
@@ -65,10 +70,11 @@ func (m *Manager) adopt(journal string) error {
 			image.Release()
 		}
 	}
-	for _, c := range a.chains {
+	for _, c := range slices.AppendSeq(a.prefixes, maps.Values(a.chains)) {
 		c.Release()
 	}
-	for _, v := range m.Volumes() {
+	followers := m.adoptFollowers()
+	for _, v := range m.allVolumes() {
 		if v.next != nil {
 			v.finishInBackground()
 		}
@@ -76,6 +82,9 @@ func (m *Manager) adopt(journal string) error {
 		if v.base != nil && v.base.depth() > 0 {
 			v.base.connect()
 		}
+	}
+	for _, f := range followers {
+		m.tasks.start(f.run)
 	}
 	m.holds.adoptedCounted = m.openAdopted(a.chains)
 	return nil
@@ -123,6 +132,11 @@ func (m *Manager) listImages() ([]uint64, error) {
 // chain returns the chain for a record. All records that name the same owner share one chain. The
 // adoption counts as a user of it until all records are loaded.
 func (a *adoption) chain(record chainRecord) *chain {
+	if record.Within != nil {
+		prefix := a.chain(*record.Within).prefix(record)
+		a.prefixes = append(a.prefixes, prefix)
+		return prefix
+	}
 	if record.Owner == "" {
 		return a.m.holds.empty()
 	}
@@ -171,9 +185,19 @@ func (a *adoption) image(id uint64) error {
 	if record.Opened != nil {
 		a.opened = append(a.opened, *record.Opened)
 	}
-	c := a.chain(record.Chain)
-	c.Retain()
-	a.m.addImage(&Image{m: a.m, id: id, file: record.File, size: record.Size, chain: c, users: 1})
+	image := &Image{m: a.m, id: id, file: record.File, size: record.Size, chain: a.chain(record.Chain), users: 1}
+	if record.IsCapture {
+		err = image.openCapture()
+	}
+	if unreadable(err) {
+		return err
+	}
+	if err != nil {
+		a.m.log.Error("the captured pages of a memory image cannot be read", "image", id, "error", err)
+		return nil
+	}
+	image.chain.Retain()
+	a.m.addImage(image)
 	return nil
 }
 
@@ -191,6 +215,8 @@ func (a *adoption) volume(ctx context.Context, id uint64) error {
 	m := a.m
 	record, err := m.disk.readVolume(id)
 	a.migrateWork(&record)
+	a.replaced[record.Replaces] = true
+	dir, unchanged := m.disk.path(volumesDir, id), max(record.Base.Generation, record.Opened)
 	switch {
 	case unreadable(err):
 		return err
@@ -199,6 +225,7 @@ func (a *adoption) volume(ctx context.Context, id uint64) error {
 	case err != nil:
 		var copied volumeRecord
 		noCopy := json.Unmarshal(m.disk.witnessOf(volumesDir, id).Copy(recordFile), &copied) != nil // its name is then lost
+		a.replaced[copied.Replaces] = true
 		v := a.broken(id, copied, fmt.Errorf("%w: its record cannot be read: %w", ErrDamaged, err))
 		if noCopy {
 			a.keepUnknownHolds(v)
@@ -206,18 +233,21 @@ func (a *adoption) volume(ctx context.Context, id uint64) error {
 	case record.Boot == m.options.BootID:
 		a.hasServed = a.hasServed || record.Rebooted == nil
 		return a.intact(id, record)
-	case overlay.HasFlushed(m.disk.path(volumesDir, id), record.Base.Generation):
+	case a.replaced[id]: // The rollback has given its writes up, and the reboot has ended its captures.
+		m.keepReceipts(id, record, false)
+		return a.remove(volumesDir, id)
+	case overlay.HasFlushed(dir, unchanged):
 		return a.intact(id, record.recovered(m.options.BootID))
 	case !a.hasServed && m.mayHoldOnlyCopy(ctx, record):
 		record = record.recovered(m.options.BootID)
 		record.Rebooted.Unconfirmed = record.Base.Generation
-		record.Rebooted.LostWrites = overlay.HasChanges(m.disk.path(volumesDir, id), record.Base.Generation)
+		record.Rebooted.LostWrites = overlay.HasChanges(dir, unchanged)
 		record.Rebooted.LostStores = m.mayLackStores(id)
 		if err := m.disk.rewriteVolume(id, record); err != nil {
 			m.log.Warn("a restart of the agent may drop this volume, so save it first", "volume", record.Name, "error", err)
 		}
 		return a.intact(id, record)
-	case overlay.HasChanges(m.disk.path(volumesDir, id), record.Base.Generation):
+	case overlay.HasChanges(dir, unchanged):
 		a.broken(id, record, ErrRebooted)
 	case m.mayLackStores(id):
 		a.broken(id, record, errStoresLost)
@@ -235,7 +265,7 @@ func (m *Manager) mayLackStores(id uint64) bool {
 
 func (a *adoption) intact(id uint64, record volumeRecord) error {
 	m := a.m
-	if m.disk.witness.Excludes(nameOf(id)) || m.volumes[record.Name] != nil {
+	if m.disk.witness.Excludes(nameOf(id)) || a.isTaken(id, record.Name) {
 		a.broken(id, record, fmt.Errorf("%w: volume %s had been closed, and the disk has brought it back", ErrDamaged, record.Name))
 		return nil
 	}
@@ -248,6 +278,7 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		m.migrateMemory(id, &record, image)
 	}
 	options := overlay.Options{Included: record.Base.Generation, Volatile: record.Memory, Fault: m.options.fault}
+	options.Inherited = record.Opened
 	options.MapBytes = m.options.MapBytes
 	options.Pool = &m.overlays
 	options.Witness = m.disk.witnessOf(volumesDir, id)
@@ -311,9 +342,27 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		v.published = a.chain(*record.Published)
 		v.published.Retain()
 	}
+	if record.Start != nil && record.Start.Chain != nil {
+		v.start = a.chain(*record.Start.Chain)
+		v.start.Retain()
+	}
 	m.disk.markUsed(volumesDir, id)
-	m.volumes[record.Name] = v
+	a.register(v)
 	return nil
+}
+
+// isTaken reports whether a later volume has a name, other than by a rollback.
+func (a *adoption) isTaken(id uint64, name string) bool {
+	return a.m.volumes[name] != nil && !a.replaced[id]
+}
+
+func (a *adoption) register(v *Volume) {
+	v.isReplaced = a.replaced[v.id]
+	if v.isReplaced {
+		a.m.replaced[v.id] = v
+	} else {
+		a.m.volumes[v.name] = v
+	}
 }
 
 // DamagedName is the name of a volume whose own is lost or taken.
@@ -322,7 +371,7 @@ func DamagedName(id uint64) string { return fmt.Sprintf("damaged-%d", id) }
 // broken registers a volume that cannot be used, and can only be closed. Its files stay until then,
 // for whoever wants to salvage them.
 func (a *adoption) broken(id uint64, record volumeRecord, why error) *Volume {
-	if record.Name == "" || a.m.volumes[record.Name] != nil {
+	if record.Name == "" || a.isTaken(id, record.Name) {
 		record.Name = DamagedName(id)
 	}
 	if record.Next != nil {
@@ -335,7 +384,7 @@ func (a *adoption) broken(id uint64, record volumeRecord, why error) *Volume {
 	if record.Boot == a.m.options.BootID {
 		a.keepHolds(v)
 	}
-	a.m.volumes[record.Name] = v
+	a.register(v)
 	return v
 }
 
@@ -369,6 +418,9 @@ func (a *adoption) keepHolds(v *Volume) {
 	}
 	if v.record.Published != nil {
 		records = append(records, *v.record.Published)
+	}
+	if start := v.record.Start; start != nil && start.Chain != nil {
+		records = append(records, *start.Chain)
 	}
 	for _, record := range records {
 		c := a.chain(record)

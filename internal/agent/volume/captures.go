@@ -36,8 +36,10 @@ func (v *Volume) PrepareCapture(ctx context.Context, o PublishOptions) (isRepeat
 	if err := v.Broken(); err != nil {
 		return false, err
 	}
-	if isRepeat, err := v.findCapture(o); isRepeat || err != nil {
-		return isRepeat, err
+	for _, w := range v.lineage() {
+		if isRepeat, err := w.findCapture(o); isRepeat || err != nil {
+			return isRepeat, err
+		}
 	}
 	if err := v.awaitRoomToCapture(ctx); err != nil {
 		return false, err
@@ -76,7 +78,7 @@ func (v *Volume) awaitRoomToCapture(ctx context.Context) error {
 	ctx, cancel := within(ctx, v.ctx)
 	defer cancel()
 	for {
-		waiting := v.captures.Waiting()
+		waiting := waitingIn(v.lineage())
 		if len(waiting) == 0 {
 			return nil
 		}
@@ -91,7 +93,7 @@ func (v *Volume) awaitRoomToCapture(ctx context.Context) error {
 }
 
 func (m *Manager) waitingBytes() (bytes int64) {
-	for _, v := range m.Volumes() {
+	for _, v := range m.allVolumes() {
 		bytes += v.captures.Bytes()
 	}
 	return bytes
@@ -138,6 +140,7 @@ func (c *Checkpoint) PublishLater(o PublishOptions, whenDurable func(context.Con
 		c.letNextGo()
 		return fmt.Errorf("capture of volume %s: %w", v.name, err)
 	}
+	c.noteWanted(o)
 	v.m.tasks.start(func() { c.publishCaptured(capture, o, whenDurable) })
 	return nil
 }
@@ -150,7 +153,12 @@ func (c *Checkpoint) record(capture *backlog.Capture) error {
 		return err
 	}
 	defer c.v.m.tasks.end()
-	return c.v.captures.Add(capture)
+	c.v.outcomes.expect(c.generation)
+	err := c.v.captures.Add(capture)
+	if err != nil {
+		c.v.outcomes.announce(c.generation, nil, "")
+	}
+	return err
 }
 
 // resumeCaptures goes on with those that the last Manager has left.
@@ -164,6 +172,7 @@ func (v *Volume) resumeCaptures() {
 		c := v.checkpointOf(capture.Generation)
 		c.ended = true
 		w := capture.Wanted
+		v.wanted = &w
 		o := PublishOptions{Token: capture.Token, Namespace: w.Namespace, Labels: w.Labels, TTL: w.TTL, Mode: w.Mode, Omit: capture.Omit}
 		v.m.tasks.start(func() { c.publishCaptured(capture, o, nil) })
 	}
@@ -187,6 +196,7 @@ func (c *Checkpoint) publishCaptured(capture *backlog.Capture, o PublishOptions,
 			_ = pause.Wait(v.ctx)
 			continue
 		}
+		v.outcomes.announce(c.generation, nil, "") // It does nothing if the volume has gone on from the capture.
 		c.letNextGo()
 		if outcome != nil {
 			v.m.log.Warn("a capture has not become a snapshot, and the volume keeps its writes", "volume", v.name, "error", outcome)
@@ -204,7 +214,18 @@ func mayPass(err error) bool {
 }
 
 // AwaitCapture returns the snapshot of a token's capture once that is durable, or the reason why there is none. It never takes a checkpoint.
-func (v *Volume) AwaitCapture(ctx context.Context, token string) (*api.Snapshot, error) {
+// It also knows the captures from before a rollback.
+func (v *Volume) AwaitCapture(ctx context.Context, token string) (snapshot *api.Snapshot, err error) {
+	for _, w := range v.lineage() {
+		snapshot, err = awaitOwnCapture(ctx, w, token)
+		if !errors.Is(err, ErrUnknownCapture) && !errors.Is(err, ErrClosed) {
+			break
+		}
+	}
+	return snapshot, err
+}
+
+func awaitOwnCapture(ctx context.Context, v *Volume, token string) (*api.Snapshot, error) {
 	c := v.captures.Find(token)
 	if c != nil {
 		if err := v.awaitEnd(ctx, c); err != nil {

@@ -50,6 +50,8 @@ type chain struct {
 	sponsor atomic.Pointer[chain]
 	// isOfEarlierBoot marks an extension that is kept only to cite its foreignHold.
 	isOfEarlierBoot bool
+	// whole is the longer chain whose hold this one uses, or nil; see prefix.go.
+	whole *chain
 	// standIn has the same layers under another hold, and is read instead (see rescue.go).
 	standIn atomic.Pointer[chain]
 
@@ -92,6 +94,9 @@ func (c *chain) Release() {
 	users := c.users.Add(-1)
 	if users == 0 && c.record.Owner != "" {
 		c.holds.release(c)
+	}
+	if users == 0 && c.whole != nil {
+		c.whole.Release()
 	}
 }
 
@@ -149,7 +154,7 @@ func (c *chain) seal(ctx context.Context) error {
 func (c *chain) awaitProof(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	hold := c.hold.Load()
+	hold := c.holder().hold.Load()
 	for {
 		if hold != nil { // it is from an earlier try, or is read on its proof alone
 			answer, err := c.holds.host.Load().Client().Raw().GetHold(ctx, &api.GetHoldRequest{Hold: hold.ID()})
@@ -169,6 +174,7 @@ func (c *chain) awaitProof(ctx context.Context, timeout time.Duration) error {
 // one as ended. A hold that an operator has taken away is replaced, which works
 // as long as the layers are there and the host is not fenced.
 func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, error) {
+	c = c.holder()
 	if hold := c.hold.Load(); hold != nil && hold != ended {
 		if !hold.Standing().Ended {
 			return hold, nil
@@ -255,6 +261,7 @@ func (c *chain) explainRefusal(refusal error) error {
 }
 
 func (c *chain) standing() client.Standing {
+	c = c.holder()
 	if hold := c.hold.Load(); hold != nil {
 		return hold.Standing()
 	}
@@ -263,7 +270,7 @@ func (c *chain) standing() client.Standing {
 
 // problem returns the reason if the chain is known to have lost its hold for good.
 func (c *chain) problem() error {
-	if err := c.unheld.Load(); err != nil {
+	if err := c.holder().unheld.Load(); err != nil {
 		return *err
 	}
 	if refusal := c.standing().Refusal; refusal != nil {

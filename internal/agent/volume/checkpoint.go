@@ -40,6 +40,9 @@ func (v *Volume) Freeze() (*Checkpoint, error) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if v.isReplaced {
+		return nil, ErrClosed
+	}
 	generation, err := v.overlay.Freeze()
 	if err != nil {
 		return nil, err
@@ -159,7 +162,14 @@ func (c *Checkpoint) Publish(ctx context.Context, o PublishOptions) (*api.Snapsh
 		return nil, err
 	}
 	defer c.letNextGo()
+	c.noteWanted(o)
 	return c.publishAndNote(ctx, o)
+}
+
+func (c *Checkpoint) noteWanted(o PublishOptions) {
+	c.v.mu.Lock()
+	defer c.v.mu.Unlock()
+	c.v.wanted = new(o.Wanted())
 }
 
 // publishAndNote makes one try, and keeps its outcome for Status.

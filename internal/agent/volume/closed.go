@@ -22,6 +22,7 @@ import (
 // outlast it by receipt.Life, also through a reboot, in closedDir. That has these entries:
 //
 //	NAME.ID/          the receipts of a closed volume, where NAME is the hash of its name
+//	NAME.ID           a link to them, for an ID that the volume had before a rollback
 //	NAME              a link to them, until another volume gets the name
 //	NAME.open-TOKEN   a link with the fingerprint of an open, which counts once its volume is closed
 const closedDir = "closed"
@@ -139,6 +140,9 @@ func (m *Manager) keepReceipts(id uint64, record volumeRecord, isSaved bool) {
 	_ = m.spend(record.Name, opening)
 	if _, err := os.Stat(string(kept)); err == nil {
 		_ = os.Symlink(filepath.Base(string(kept)), m.closedPath(record.Name, 0))
+		if record.First != 0 { // The links of the volumes that it has replaced lead here.
+			_ = os.Symlink(filepath.Base(string(kept)), m.closedPath(record.Name, record.First))
+		}
 		_ = dirs.Sync(string(kept))
 	}
 	_ = dirs.Sync(parent)

@@ -30,6 +30,7 @@ import (
 //	closing.PLACE          a sandbox that has yet to be closed
 //	images/ID/record       an imageRecord
 //	images/ID/spare        a copy of it
+//	images/ID/N/           the memory file in generation N of a capture, if the image is of one
 //	volumes/ID/record      a volumeRecord
 //	volumes/ID/snapshot    a link that names the last checkpoint, before the record can
 //	volumes/ID/inventory   the files that the volume's overlay must have
@@ -69,6 +70,8 @@ type chainRecord struct {
 	Layers []*api.Layer     `json:"layers,omitempty"`
 	Sizes  map[string]int64 `json:"sizes,omitempty"` // the sizes of its files
 	Key    []byte           `json:"key,omitempty"`   // the key of its last layer, if that is encrypted
+	// Within is the longer chain whose hold covers this one, which then has no Owner; see prefix.go.
+	Within *chainRecord `json:"within,omitempty"`
 }
 
 type imageRecord struct {
@@ -76,6 +79,8 @@ type imageRecord struct {
 	File  string      `json:"file"`
 	Size  int64       `json:"size"`
 	Chain chainRecord `json:"chain"`
+	// IsCapture says that the image's directory has generations, which lie on the chain.
+	IsCapture bool `json:"is_capture,omitempty"`
 	// Opened is the place that came with the chain's hold. The image is recorded before the volume that takes the place.
 	Opened *client.SandboxWriter `json:"opened,omitempty"`
 }
@@ -130,6 +135,8 @@ type volumeRecord struct {
 	Made int64 `json:"made,omitempty"`
 	// AdmittedIndexes is how much of the pool for indexes the chain took when the volume was opened.
 	AdmittedIndexes int64 `json:"admitted_indexes,omitempty"`
+
+	lineageRecord
 
 	// Sandbox is the place that the volume has taken as a sandbox's writer, if any. It may have been deposed since.
 	Sandbox *client.SandboxWriter `json:"sandbox,omitempty"`

@@ -60,6 +60,16 @@ func (v *Volume) AwaitMerge() {
 	}
 }
 
+// HeldLayers returns the layers of the holds that cover the volume's chain, and its Image's.
+func (v *Volume) HeldLayers() []string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return []string{v.base.holder().head(), v.image.chain.holder().head()}
+}
+
+// AwaitSettled waits until a fork or a rollback waits for no other volume.
+func (v *Volume) AwaitSettled() { <-v.settled }
+
 // OutliveSharedMerges ends those that no volume uses, as the passing of time would.
 func (m *Manager) OutliveSharedMerges() { m.ancestors.DropUnused() }
 

@@ -53,14 +53,29 @@ func (v *Volume) hasChangesThrough(generation uint64) bool {
 		return true
 	}
 	defer view.Release()
-	return view.HasChanges() || v.offloadedBytes() > 0
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return view.HasChanges() || v.record.Offloaded > 0 || v.record.hasUnsavedRollback()
 }
 
 // IsAsOpened reports whether the volume has a mapped memory file, and is unchanged since it was
 // opened. Only then do its other files still match that memory, which never changes.
 func (v *Volume) IsAsOpened() bool {
-	// The order matters, because a checkpoint moves to a new head first, and then drops the overlay's changes.
-	return v.image != nil && !v.HasChanges() && v.Status().Head == v.image.Head()
+	return v.image != nil && v.sinceOpened(func(changes *overlay.View) bool { return !changes.HasChanges() })
+}
+
+// sinceOpened reports whether the volume has had no checkpoint since it was opened, and its own changes pass a test.
+func (v *Volume) sinceOpened(test func(changes *overlay.View) bool) bool {
+	view, err := v.view()
+	if err != nil {
+		return false
+	}
+	defer view.Release()
+	// The order matters, because a checkpoint changes the record first, and then drops the overlay's changes.
+	v.mu.Lock()
+	opened, saved := v.record.Opened, v.record.Base.Generation
+	v.mu.Unlock()
+	return saved <= opened && test(view.After(opened))
 }
 
 // CreateFile makes an empty file, or fails with fs.ErrExist.
@@ -91,20 +106,11 @@ func (f *File) Size() int64 {
 	return size
 }
 
-// IsWritten reports whether the file may have bytes that were written since the last checkpoint.
-func (f *File) IsWritten() bool {
-	view, err := f.v.view()
-	if err != nil {
-		return true
-	}
-	defer view.Release()
-	size, _ := view.Size(f.name)
-	for piece := range view.Pieces(f.name, 0, size) {
-		if piece.Kind == overlay.Written {
-			return true
-		}
-	}
-	return f.v.offloadedBytes() > 0 && f.v.OmittedFile() == f.name
+// IsUnwritten reports whether the volume has had no checkpoint since it was opened, and no bytes were written to the file.
+func (f *File) IsUnwritten() bool {
+	isUnwritten := f.v.sinceOpened(func(changes *overlay.View) bool { return changes.RoomOf(f.name) == 0 })
+	isOffloaded := f.v.offloadedBytes() > 0 && f.v.OmittedFile() == f.name
+	return isUnwritten && !isOffloaded
 }
 
 // ReadAt is as in io.ReaderAt. It waits through faults of the store until ctx ends.

@@ -11,21 +11,26 @@ import (
 // Neighbouring ranges are not joined. It waits for no request.
 func (f *File) Data(from int64) iter.Seq[layer.Extent] {
 	return func(yield func(layer.Extent) bool) {
-		view, err := f.v.view()
-		if err != nil { // A reader must get this error, and not zeros.
-			yield(layer.Extent{Offset: from, Length: f.Size() - from})
+		yieldDataOf(f.v.overlay, f.name, from, yield)
+	}
+}
+
+func yieldDataOf(o *overlay.Overlay, name string, from int64, yield func(layer.Extent) bool) {
+	view, err := o.View(overlay.Newest)
+	if err != nil { // A reader must get this error, and not zeros.
+		size, _ := o.Size(name)
+		yield(layer.Extent{Offset: from, Length: size - from})
+		return
+	}
+	defer view.Release()
+	size, _ := view.Size(name)
+	for piece := range view.Pieces(name, min(from, size), size) {
+		whole := layer.Extent{Offset: piece.From, Length: piece.To - piece.From}
+		if piece.Kind == overlay.Written && !yield(whole) {
 			return
 		}
-		defer view.Release()
-		size, _ := view.Size(f.name)
-		for piece := range view.Pieces(f.name, min(from, size), size) {
-			whole := layer.Extent{Offset: piece.From, Length: piece.To - piece.From}
-			if piece.Kind == overlay.Written && !yield(whole) {
-				return
-			}
-			if piece.Kind == overlay.Inherited && !chainOf(view.Base(), f.name).yieldData(f.name, whole, yield) {
-				return
-			}
+		if piece.Kind == overlay.Inherited && !chainOf(view.Base(), name).yieldData(name, whole, yield) {
+			return
 		}
 	}
 }
@@ -33,6 +38,10 @@ func (f *File) Data(from int64) iter.Seq[layer.Extent] {
 // Data is as for a File.
 func (i *Image) Data(from int64) iter.Seq[layer.Extent] {
 	return func(yield func(layer.Extent) bool) {
+		if i.capture != nil {
+			yieldDataOf(i.capture, i.file, from, yield)
+			return
+		}
 		i.chain.yieldData(i.file, layer.Extent{Offset: from, Length: i.size - from}, yield)
 	}
 }

@@ -12,19 +12,22 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
 // An Image is a memory file as it was when a volume was opened. It never changes,
 // and keeps its own chain and hold whatever its volumes checkpoint and merge,
 // because a VM that maps it may read any page again at any time. All volumes that
-// were opened from one head share it.
+// were opened from one head share it, and so do the forks of one capture.
 type Image struct {
 	m     *Manager
 	id    uint64
 	file  string
 	size  int64
 	chain *chain
+	// capture has the pages that lie on the chain, or is nil; see image_capture.go.
+	capture *overlay.Overlay
 
 	users int // guarded by the Manager's mu
 
@@ -40,12 +43,17 @@ func (i *Image) Name() string { return i.file }
 // Size returns the size of the file.
 func (i *Image) Size() int64 { return i.size }
 
-// Head returns the ID of the last layer of the Image's chain. It is empty if the
-// volume was made by Create, and then the Image is all zeros.
-func (i *Image) Head() string { return i.chain.head() }
+// Head identifies the Image's bytes. It is the ID of the last layer of its chain, unless the Image is of a capture.
+// It is empty if the volume was made by Create, and then the Image is all zeros.
+func (i *Image) Head() string {
+	if i.capture != nil {
+		return "capture-" + nameOf(i.id)
+	}
+	return i.chain.head()
+}
 
 // Chain returns the Image's chain, or nil if it has none or that cannot be opened.
-// After a restart it may have to wait for the store.
+// After a restart it may have to wait for the store. What is read from it must go through Correct.
 func (i *Image) Chain() *cache.Chain {
 	opened, _ := i.chain.open(i.m.tasks.ctx) // ReadAt will report the error
 	return opened
@@ -67,6 +75,13 @@ func (i *Image) ReadAt(ctx context.Context, p []byte, offset int64) (int, error)
 }
 
 func (i *Image) fill(ctx context.Context, p []byte, offset int64) error {
+	if i.capture != nil {
+		return i.fillFromCapture(ctx, p, offset)
+	}
+	return i.fillFromChain(ctx, p, offset)
+}
+
+func (i *Image) fillFromChain(ctx context.Context, p []byte, offset int64) error {
 	opened, err := i.chain.open(ctx)
 	if err != nil {
 		return err
@@ -100,10 +115,12 @@ func (i *Image) Release() {
 		delete(m.images, i.id)
 		i.endCaptures()
 	}
+	sharesChain := last && slices.ContainsFunc(slices.Collect(maps.Values(m.images)), func(other *Image) bool { return other.chain == i.chain })
 	m.mu.Unlock()
 	if !last {
 		return
 	}
+	i.closeCapture()
 	if err := m.tasks.begin(); err != nil {
 		return
 	}
@@ -112,13 +129,15 @@ func (i *Image) Release() {
 		// The next Manager finds that nobody uses it.
 		m.log.Warn("the record of a memory image was not removed", "image", i.id, "error", err)
 	}
-	i.chain.setStandIn(nil)
+	if !sharesChain {
+		i.chain.setStandIn(nil)
+	}
 	i.chain.Release()
 }
 
 // save writes the Image's record, with the chain that holds its layers.
 func (i *Image) save(c *chain) error {
-	record := imageRecord{Boot: i.m.options.BootID, File: i.file, Size: i.size, Chain: c.record}
+	record := imageRecord{Boot: i.m.options.BootID, File: i.file, Size: i.size, Chain: c.record, IsCapture: i.capture != nil}
 	if c.pinned != nil {
 		record.Opened = c.pinned.Writer()
 	}
@@ -171,12 +190,24 @@ func (m *Manager) retainImage(c *chain, file string, size int64) (*Image, error)
 	if shared := m.retainSharedImage(c.head(), file); shared != nil {
 		return shared, nil
 	}
+	return m.newImage(c, file, size, nil)
+}
+
+// newImage makes an Image of a chain, and of the generations on it if there are any.
+func (m *Manager) newImage(c *chain, file string, size int64, capture *overlay.Shared) (*Image, error) {
 	id, err := m.disk.create(imagesDir)
 	if err != nil {
 		return nil, err
 	}
 	image := &Image{m: m, id: id, file: file, size: size, chain: c, users: 1}
-	if err := image.save(c); err != nil {
+	if capture != nil {
+		err = image.linkCapture(capture)
+	}
+	if err == nil {
+		err = image.save(c)
+	}
+	if err != nil {
+		image.closeCapture()
 		_ = m.disk.remove(imagesDir, id) // if this fails, the next Manager removes it, since it has no record
 		return nil, err
 	}

@@ -123,6 +123,8 @@ type Manager struct {
 	mu      sync.Mutex
 	volumes map[string]*Volume // nil for a name that is being opened
 	images  map[uint64]*Image
+	// replaced has the volumes that have lost their names in rollbacks, and are still saving their captures.
+	replaced map[uint64]*Volume
 }
 
 // NewManager adopts the volumes, images and holds that are in a directory. It waits
@@ -148,6 +150,8 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		tasks:   newTasks(context.WithoutCancel(ctx)),
 		volumes: map[string]*Volume{},
 		images:  map[uint64]*Image{},
+
+		replaced: map[uint64]*Volume{},
 	}
 	m.ancestors = ancestors.NewTable[*chain](m.tasks.ctx, m.tasks.start)
 	m.overlays.Disk = room.NewDisk(o.Dir, o.Cache)
@@ -199,7 +203,7 @@ type OpenOptions struct {
 // fetches the chain's indexes, and nothing else before it returns.
 func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions) (*Volume, error) {
 	if snapshot == "" && o.ForkOf != nil { // Its latest checkpoint may be a capture.
-		if err := o.ForkOf.AwaitCaptures(ctx); err != nil {
+		if err := cmp.Or(await(ctx, o.ForkOf.settled), o.ForkOf.AwaitCaptures(ctx)); err != nil {
 			return nil, err
 		}
 		if err := o.ForkOf.takeUnheardFailure(); err != nil {
@@ -229,6 +233,7 @@ func (m *Manager) open(ctx context.Context, name, snapshot string, o OpenOptions
 		record := volumeRecord{Name: name, Origin: cmp.Or(snapshot, id), Snapshot: id, Terms: base.pinned.Terms(), Borrowed: o.ForkOf != nil, Writer: writer}
 		record.Sandbox = base.pinned.Writer()
 		record.Inherited = base.depth()
+		record.Start = &startRecord{Head: base.head(), Snapshot: id}
 		record.AdmittedIndexes = base.opened.Load().Layers().PoolCost()
 		v, err := m.newVolume(record, base, nil, o)
 		if err != nil {
@@ -343,10 +348,13 @@ func (m *Manager) Close() error {
 	if !first {
 		return nil
 	}
-	for _, v := range m.Volumes() {
+	for _, v := range m.allVolumes() {
 		if v.overlay != nil {
 			v.overlay.Close()
 		}
+	}
+	for _, image := range m.Images() {
+		image.closeCapture()
 	}
 	if m.disk != nil {
 		m.disk.witness.Close()

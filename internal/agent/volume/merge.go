@@ -175,7 +175,8 @@ func (c *chain) sharedLayers(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return hold.SharedLayers(ctx)
+	shared, err := hold.SharedLayers(ctx)
+	return min(shared, c.depth()), err
 }
 
 // dropMerge cancels the merge, if there is one, and releases its result.

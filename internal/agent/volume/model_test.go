@@ -104,6 +104,10 @@ type sandbox struct {
 	captured []*attempt
 	// hasMetFullDisk says that the disk has been full while there were some.
 	hasMetFullDisk bool
+	// start has the files that it was opened or forked with, or is nil.
+	start files
+	// isRollingBack says that its ID may change.
+	isRollingBack bool
 }
 
 func (s *sandbox) volume() *volume.Volume { return s.host.Volume(s.name) }
@@ -134,6 +138,7 @@ type model struct {
 	opened     int
 	counts     map[string]int
 	captures   bool // half of the checkpoints use PublishLater
+	forks      bool // volumes are forked and rolled back on their hosts, and so may share holds on longer chains
 }
 
 func newModel(t *testing.T, r *repository, seed uint64, hosts int) *model {
@@ -186,7 +191,7 @@ func (m *model) heal(h *host) {
 		h.restart()
 	}
 	for _, s := range m.sandboxes {
-		if s.host == h && (s.volume() == nil || s.volume().ID() != s.id) {
+		if s.host == h && (s.volume() == nil || s.volume().ID() != s.id && !s.isRollingBack) {
 			m.t.Fatalf("%s was not adopted under its ID", s.name)
 		}
 		if s.host == h {
@@ -241,6 +246,13 @@ func (m *model) check(s *sandbox) {
 	}
 	if s.mapped != nil {
 		heads = append(heads, v.Mapped().Head())
+	}
+	if m.forks {
+		heads = v.HeldLayers()
+		held = s.host.held()
+		if !slices.Equal(heads, v.HeldLayers()) {
+			return
+		}
 	}
 	for _, head := range heads {
 		if head != "" && held[head] == 0 {
@@ -334,7 +346,7 @@ func (m *model) open(h *host, from *attempt) *sandbox {
 	s.files = files{"memory": make([]byte, 48*block), "disk": make([]byte, 100*block+512)}
 	if from != nil {
 		m.counts["forks"]++
-		s.files = from.files
+		s.files, s.start = from.files, from.files
 	}
 	o := volume.OpenOptions{Memory: "memory"}
 	m.retry(h, "opening", func() (err error) {

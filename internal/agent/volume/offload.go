@@ -142,7 +142,7 @@ func (o *offloader) expectsRoomFromOthers() bool {
 	willGiveRoom := func(other *Volume) bool {
 		return other != o.v && other.image != nil && other.isSavingMemory() && other.hasEnoughToOffload()
 	}
-	if slices.ContainsFunc(o.v.m.Volumes(), willGiveRoom) {
+	if slices.ContainsFunc(o.v.m.allVolumes(), willGiveRoom) {
 		o.sawOthersSaving.Store(new(time.Now()))
 	}
 	saw := o.sawOthersSaving.Load()
@@ -162,7 +162,7 @@ func (m *Manager) wasJustSavingMemory() bool {
 
 // isSavingMemory reports whether any VM's memory is being captured or uploaded.
 func (m *Manager) isSavingMemory() bool {
-	return slices.ContainsFunc(m.Volumes(), (*Volume).isSavingMemory)
+	return slices.ContainsFunc(m.allVolumes(), (*Volume).isSavingMemory)
 }
 
 func (v *Volume) isSavingMemory() bool {
@@ -266,6 +266,9 @@ func (v *Volume) offload(ctx context.Context, c *Checkpoint, o PublishOptions) e
 	bytes := v.roomOf(v.image.file)
 	if bytes == 0 {
 		return nil // an earlier checkpoint has made the room
+	}
+	if err := v.overlay.CheckUnshared(v.image.file, c.generation); err != nil {
+		return err
 	}
 	memory, err := v.storeMemory(ctx, c.generation, namespace)
 	if err != nil {

@@ -152,7 +152,7 @@ func TestOffloadedMemoryCountsAsUnsaved(t *testing.T) {
 	h.refuse.Store(nil)
 	h.restart()
 	v = h.Volume("vm")
-	if dirty := v.Status().DirtyBytes; dirty != block || !v.File("memory").IsWritten() {
+	if dirty := v.Status().DirtyBytes; dirty != block || v.File("memory").IsUnwritten() {
 		t.Errorf("the volume has %d unsaved bytes, or its memory passes for unwritten", dirty)
 	}
 	if err := v.StopIfSaved(h.ctx(), ""); !errors.Is(err, api.UnsavedWrites) {

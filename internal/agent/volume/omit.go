@@ -31,6 +31,9 @@ func (b splitBase) ReadAt(ctx context.Context, name string, p []byte, offset int
 
 // chainOf returns the chain from which a base has a file.
 func chainOf(base overlay.Base, name string) *chain {
+	if image, isImage := base.(imageBase); isImage {
+		return image.chain
+	}
 	split, isSplit := base.(splitBase)
 	if !isSplit {
 		return base.(*chain)

@@ -10,6 +10,7 @@ import (
 
 // FindPeers is as for a client.Hold, whose proof serves for a while after its release too.
 func (c *chain) FindPeers(ctx context.Context, req *api.FindPeersRequest) (*api.FindPeersResponse, error) {
+	c = c.holder()
 	hold := c.hold.Load()
 	if hold == nil {
 		_, err := c.reader(ctx, nil) // a volume that is closed right after a checkpoint may still be connecting

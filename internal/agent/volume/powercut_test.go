@@ -130,3 +130,43 @@ func TestAClosedVolumeStaysClosedAfterAPowerCut(t *testing.T) {
 		})
 	}
 }
+
+// A fork's synced writes lie on a capture that the power cut ends, so they need its bytes too. A rollback outlasts the cut.
+func TestAPowerCutKeepsTheSyncedWritesOfAForkAndOfARollback(t *testing.T) {
+	r := startRepository(t, 1, 1)
+	image := loopdisk.Create(t, "1G")
+	h := newHostIn(t, r, mountImage(t, image))
+	v := create(t, h, "sandbox", map[string]int64{"disk": 4 * block})
+	saved := files{"disk": noise(4 * block)}
+	write(t, v, "disk", saved["disk"], 0)
+	first := publish(t, h, v)
+	publish(t, h, v)
+	h.refuseUploads()
+	captured := saved.written("disk", noise(block), block)
+	write(t, v, "disk", captured["disk"][block:2*block], block)
+	must(t, tryCapture(h.ctx(), v, volume.PublishOptions{Token: "step"}))
+	children, err := h.Fork(h.ctx(), v, "step", []volume.Child{{Name: "busy"}, {Name: "idle"}})
+	must(t, err)
+	must(t, v.Sync())
+	rolledBack, err := h.RollBack(h.ctx(), v, volume.RollbackOptions{Snapshot: first.Id, Token: "back"})
+	must(t, err)
+	own := noise(block)
+	for _, v := range []*volume.Volume{children[0], rolledBack} {
+		write(t, v, "disk", own, 3*block)
+		must(t, v.Sync())
+	}
+
+	rebooted := &host{t: t, repository: r, dir: mountImage(t, loopdisk.Copy(t, image))}
+	rebooted.options.BootID = "second"
+	rebooted.register()
+	rebooted.start()
+	defer rebooted.kill()
+	if left := rebooted.Volumes(); len(left) != 2 {
+		t.Fatalf("%d volumes are left, and two had synced writes of their own", len(left))
+	}
+	for name, below := range map[string]files{"busy": captured, "sandbox": saved} {
+		want := below.written("disk", own, 3*block)
+		expect(t, rebooted.Volume(name), want)
+		expectSnapshot(t, r, publish(t, rebooted, rebooted.Volume(name)), want)
+	}
+}

@@ -61,6 +61,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if err := v.settleExtension(ctx); err != nil {
 		return nil, err
 	}
+	o.SaveAs = v.record.saveAs(o)
 	_ = v.holdUnderExtension(ctx) // the upload asks again
 	to, err := v.destinationOf(ctx, o)
 	if err != nil {
@@ -309,6 +310,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	record.Inherited = min(record.Inherited, commonDepth(v.base.record.Layers, next.chain.record.Layers))
 	record.Next = nil
 	record.Published = nil
+	record.noteCheckpoint(snapshot, next.chain.record.Layers)
 	if !record.Base.HasOlderTerms {
 		record.Extension = nil
 	}
@@ -340,6 +342,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	v.next = nil
 	v.mu.Unlock()
 	_ = v.overlay.Rebase(overlayBase(next.chain, omitted, record.Base.Omits), next.generation) // it fails only once the volume is closed
+	v.outcomes.announce(next.generation, next.chain, record.Snapshot)
 	old.Release()
 	if earlier != nil {
 		earlier.Release()

@@ -74,6 +74,7 @@ func (r volumeRecord) recovered(boot string) volumeRecord {
 	r.Next = nil
 	r.Published = nil
 	r.Extension = nil
+	r.Follows, r.Start, r.SaveAs = nil, nil, ""
 	r.Writer.Holder = "" // it is another writer, so retention keeps its checkpoints from before the crash
 	return r
 }

@@ -98,9 +98,9 @@ func (h *holds) claimThroughSandbox(ctx context.Context, grant string) (client.K
 
 // sponsorChains has the volume's chains cite an extension's hold first, when they are pinned again.
 func (v *Volume) sponsorChains(extension *chain) {
-	v.base.sponsor.Store(extension)
+	v.base.holder().sponsor.Store(extension)
 	if v.omitted != nil {
-		v.omitted.sponsor.Store(extension)
+		v.omitted.holder().sponsor.Store(extension)
 	}
 }
 

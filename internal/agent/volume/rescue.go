@@ -63,7 +63,7 @@ func (v *Volume) rescueImage() error {
 	}
 	defer image.Release()
 	standIn, err := v.m.holds.holdChain(ctx, (*chain).open, func(host *client.Host) (*client.Hold, error) {
-		return host.Citing(cited...).PinLayerWithKey(ctx, image.Head(), image.chain.record.Key)
+		return host.Citing(cited...).PinLayerWithKey(ctx, image.chain.head(), image.chain.record.Key)
 	})
 	if err != nil {
 		return err

@@ -96,7 +96,7 @@ func (v *Volume) destinationOf(ctx context.Context, o PublishOptions) (destinati
 
 // namespaceOf returns the namespace of a checkpoint. The caller must hold the lock mu or the lock publishing.
 func (v *Volume) namespaceOf(o PublishOptions) (string, error) {
-	text := o.SaveAs
+	text := v.record.saveAs(o)
 	if text == "" {
 		if v.record.Sandbox == nil {
 			return o.Namespace, nil
@@ -117,7 +117,7 @@ func (v *Volume) namespaceOf(o PublishOptions) (string, error) {
 func (v *Volume) sandboxToSaveAs(ctx context.Context, name string) (string, error) {
 	if terms := v.record.Terms; terms != nil {
 		isAnother := v.record.Sandbox != nil && v.record.Sandbox.ID == terms.Sandbox && v.record.Sandbox.Name != name
-		if terms.Sandbox == "" || isAnother {
+		if terms.Sandbox == "" || isAnother || v.record.Borrowed {
 			return "", fmt.Errorf("%w: first create %s with no source, and extend the volume with a grant that names it", api.NotGranted, name)
 		}
 		return terms.Sandbox, nil
@@ -200,7 +200,7 @@ func (h *holds) closePlaceOf(ctx context.Context, draft *client.Draft) error {
 
 // isWriting reports whether one of the volumes has a place.
 func (m *Manager) isWriting(place client.SandboxWriter) bool {
-	for _, v := range m.Volumes() {
+	for _, v := range m.allVolumes() {
 		v.mu.Lock()
 		own := v.record.Sandbox
 		v.mu.Unlock()

@@ -116,7 +116,7 @@ func (v *Volume) checkTerms() error {
 	if v.base == nil || v.extension != nil || v.record.Terms.GetNamespace() == "" {
 		return nil
 	}
-	if hold := v.base.hold.Load(); hold == nil || !hold.LostItsTerms() {
+	if hold := v.base.holder().hold.Load(); hold == nil || !hold.LostItsTerms() {
 		return nil
 	}
 	return fmt.Errorf("%w: the catalog has lost the volume's grant; its data is kept, but a checkpoint needs a new one from tidemark volume extend", api.NotGranted)
@@ -146,8 +146,8 @@ func settledHoldsOf(ctx context.Context, chains ...*chain) ([]string, error) {
 		return nil, err
 	}
 	for _, c := range chains {
-		if c != nil && c.draft != nil {
-			if err := c.draft.Settle(ctx); err != nil {
+		if c != nil && c.holder().draft != nil {
+			if err := c.holder().draft.Settle(ctx); err != nil {
 				return nil, err
 			}
 		}
@@ -216,6 +216,7 @@ func holdsOf(ctx context.Context, chains ...*chain) ([]string, error) {
 
 // holdID returns the ID of the chain's latest hold, or "". The chain must have inherited it.
 func (c *chain) holdID() string {
+	c = c.holder()
 	if hold := c.hold.Load(); hold != nil {
 		return hold.ID()
 	}

@@ -89,7 +89,15 @@ func (v *Volume) savedCheck(suspendedIn string) func(*overlay.View) error {
 		unwanted = v.record.Base.LeavesOut
 	}
 	hasOffloaded := v.record.Offloaded > 0 && v.record.Base.Omits != unwanted
+	hasUnsavedRollback := v.record.hasUnsavedRollback()
+	opened, isOnLinks := v.record.Opened, v.record.Base.Generation < v.record.Opened
 	return func(view *overlay.View) error {
+		if hasUnsavedRollback {
+			return errors.New("its rollback is in no checkpoint; " + closeAdvice)
+		}
+		if isOnLinks && !view.After(opened).HasChanges() {
+			return nil // The capture from which it was forked is its parent's to save.
+		}
 		if hasOffloaded {
 			return errors.New("some of its memory is in no checkpoint; " + closeAdvice)
 		}

@@ -26,6 +26,7 @@ type Volume struct {
 	m        *Manager
 	id       uint64
 	name     string
+	replaces uint64 // as in the record
 	made     time.Time
 	image    *Image           // may be nil
 	overlay  *overlay.Overlay // nil if it is broken
@@ -43,6 +44,8 @@ type Volume struct {
 	isCutOff         atomic.Bool  // see WasCutOff
 
 	captures  *backlog.Backlog          // those that are not durable yet; see captures.go
+	outcomes  outcomes                  // of those, for the forks that wait for them
+	settled   chan struct{}             // closed once it waits for no other volume; see follow.go
 	offloader atomic.Pointer[offloader] // set during a capture
 
 	ctx    context.Context // ends when the volume or its Manager is closed
@@ -72,14 +75,18 @@ type Volume struct {
 	extension *chain          // as in the record; changing it takes publishing too
 	renewal   *chain          // the extension that has arrived during an upload; see renewal.go
 	last      <-chan struct{} // closed once all checkpoints so far have ended
+	start     *chain          // as in the record; changing it takes publishing too
+	wanted    *receipt.Wanted // by the latest checkpoint that this process has begun to publish, or nil
 	failure   failure
 	verdict   verdict
+	// isReplaced says that a rollback has given its name to another volume, or is about to.
+	isReplaced bool
 }
 
 func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
 	none := make(chan struct{})
 	close(none)
-	v := &Volume{m: m, id: id, name: record.Name, record: record, rebooted: record.Rebooted, publishing: newTurn(), lent: newTurn(), last: none}
+	v := &Volume{m: m, id: id, name: record.Name, replaces: record.Replaces, record: record, rebooted: record.Rebooted, publishing: newTurn(), lent: newTurn(), last: none, settled: none}
 	v.lent <- struct{}{}
 	v.captures = m.newBacklog(id)
 	now := time.Now()
@@ -213,6 +220,8 @@ type Status struct {
 	Layers []LayerStatus
 	// Terms are those of the volume's latest grant, or nil.
 	Terms *api.Terms
+	// SaveAs names the sandbox that its next checkpoint will create, if any.
+	SaveAs string
 	// Sandbox is its place as a sandbox's writer, or nil. The caller must not change it.
 	Sandbox  *client.SandboxWriter
 	Standing Standing // of that place
@@ -226,10 +235,12 @@ type Status struct {
 
 // Status describes the volume. It makes no request.
 func (v *Volume) Status() Status {
+	waitingCaptures := len(waitingIn(v.lineage()))
 	v.mu.Lock()
 	status := Status{Origin: v.record.Origin, Err: cmp.Or(v.lastFailure(), v.m.holds.recoveryProblem())}
 	status.Snapshot = v.record.Snapshot
-	status.WaitingCaptures = len(v.captures.Waiting())
+	status.WaitingCaptures = waitingCaptures
+	status.SaveAs = v.record.saveAs(PublishOptions{})
 	status.Terms = v.record.Terms
 	status.Sandbox = v.record.Sandbox
 	status.Standing = v.standing()
@@ -328,7 +339,10 @@ func (v *Volume) Close(ctx context.Context) error {
 	}
 	defer v.m.tasks.end()
 	v.cancel(ErrClosed)
-	if err := v.remove(); err != nil {
+	if err := v.m.discardReplaced(v); err != nil {
+		return fmt.Errorf("closing volume %s: %w", v.name, err)
+	}
+	if err := v.remove(leaveAll); err != nil {
 		return fmt.Errorf("closing volume %s: %w", v.name, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, releaseWait)
@@ -337,7 +351,15 @@ func (v *Volume) Close(ctx context.Context) error {
 	return nil
 }
 
-func (v *Volume) remove() error {
+// leaveAll frees the places of a volume that is about to be removed, and keeps its receipts.
+func leaveAll(v *Volume) {
+	v.leaveSandbox()
+	v.leaveNextSandbox()
+	v.m.keepReceipts(v.id, v.record, v.endsSaved)
+}
+
+// remove calls leave with the lock publishing, while the volume still has its record.
+func (v *Volume) remove(leave func(*Volume)) error {
 	_ = v.publishing.take(context.Background()) // whoever holds the lock has been cancelled
 	defer v.publishing.give()
 	if v.closed {
@@ -346,9 +368,7 @@ func (v *Volume) remove() error {
 	if v.overlay != nil {
 		v.overlay.Close()
 	}
-	v.leaveSandbox()
-	v.leaveNextSandbox()
-	v.m.keepReceipts(v.id, v.record, v.endsSaved)
+	leave(v)
 	if err := v.m.disk.remove(volumesDir, v.id); err != nil {
 		return err
 	}
@@ -356,7 +376,10 @@ func (v *Volume) remove() error {
 	v.letGo()
 	v.m.mu.Lock()
 	defer v.m.mu.Unlock()
-	delete(v.m.volumes, v.name)
+	delete(v.m.replaced, v.id)
+	if v.m.volumes[v.name] == v {
+		delete(v.m.volumes, v.name)
+	}
 	return nil
 }
 
@@ -371,6 +394,10 @@ func (v *Volume) letGo() {
 	v.setPublished(nil)
 	v.setExtension(nil)
 	v.setOmitted(nil)
+	v.outcomes.abandon()
+	if v.start != nil {
+		v.start.Release()
+	}
 	if v.base != nil {
 		v.base.Release()
 	}

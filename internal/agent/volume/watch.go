@@ -49,7 +49,7 @@ func (m *Manager) chainsInUse() []*chain {
 	for _, image := range m.Images() {
 		chains[image.holding()] = true
 	}
-	for _, v := range m.Volumes() {
+	for _, v := range m.allVolumes() {
 		for _, c := range v.needs {
 			chains[c] = true
 		}

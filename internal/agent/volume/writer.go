@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"time"
@@ -47,7 +48,7 @@ func (m *Manager) beginWriterAnyway(ctx context.Context, started time.Time) writ
 
 // describeWriter tells retention what the checkpoint of a generation displaces.
 func (v *Volume) describeWriter(o *client.PublishOptions, generation uint64, isFork bool) {
-	o.Writer = strconv.FormatUint(v.id, 10)
+	o.Writer = strconv.FormatUint(cmp.Or(v.record.First, v.id), 10)
 	o.FirstHolder = v.record.Writer.Holder
 	o.Step = int64(generation)
 	o.Began = time.UnixMilli(v.record.Writer.Began)

@@ -132,7 +132,7 @@ func (fs *FS) readImage(ctx *callerContext, i *image, buffer []byte, offset int6
 }
 
 // Push puts whole pages of an image into the kernel's page cache, so that VMs do
-// not fault on them. The data must be the image's own bytes. The caller must hold
+// not fault on them. The data must be the image's own bytes, or its chain's. The caller must hold
 // no lock that a read of the image needs.
 func (fs *FS) Push(content *volume.Image, runs []fusedev.Pages) error {
 	page := int64(os.Getpagesize())
@@ -146,6 +146,14 @@ func (fs *FS) Push(content *volume.Image, runs []fusedev.Pages) error {
 	i, exists := fs.node(nodeID(content.ID(), "")).(*image)
 	if !exists {
 		return volume.ErrClosed
+	}
+	runs = slices.Clone(runs)
+	for n, run := range runs {
+		corrected, err := content.Correct(run.Data, run.Offset)
+		if err != nil {
+			return err
+		}
+		runs[n].Data = corrected
 	}
 	// If the image has no path left, some process still has it open, so the kernel already knows
 	// the node.

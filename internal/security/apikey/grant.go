@@ -26,6 +26,8 @@ type Grant struct {
 	Labels     map[string]string `json:"labels,omitempty"`
 	HostLabels []string          `json:"host_labels,omitempty"`
 	DeadlineMs int64             `json:"deadline_unix_ms,omitempty"`
+	// MayRollBack lets the host's agent take the sandbox that it writes back to an earlier checkpoint.
+	MayRollBack bool `json:"may_roll_back,omitempty"`
 
 	// Sandbox is the ID of one to open, in place of a snapshot. TakeOver is the generation that may be deposed.
 	Sandbox  string `json:"sandbox,omitempty"`
@@ -63,6 +65,8 @@ func (g *Grant) Check(key *Claims) error {
 		return errors.New("give a snapshot to pin, a namespace to write to, or both")
 	case g.Namespace == "" && (len(g.Labels) > 0 || len(g.HostLabels) > 0 || g.DeadlineMs != 0):
 		return errors.New("labels and a deadline need a namespace")
+	case g.Namespace == "" && g.MayRollBack:
+		return errors.New("may_roll_back needs a namespace")
 	case g.Namespace != "" && g.DeadlineMs <= 0:
 		return errors.New("a grant with a namespace needs a deadline")
 	case g.Namespace != "" && !key.MayWrite(g.Namespace):

@@ -23,6 +23,8 @@ export type AttachOptions = CallOptions & Init<Omit<messages.AttachVmRequest, "n
 export type CheckpointOptions = TokenOptions & Init<Omit<messages.CheckpointVolumeRequest, "name" | "id" | "token">>;
 export type SavingOptions = Omit<CheckpointOptions, "token" | "last" | "acceptLoss" | "saveAs" | "startedUnixMs">;
 export type CaptureOptions = TokenOptions & Omit<SavingOptions, "template">;
+export type ForkOptions = CaptureOptions & { capture?: Capture };
+export type RollBackOptions = TokenOptions & Init<Pick<messages.RollBackVolumeRequest, "labels" | "grant">>;
 export type AttachFirecrackerOptions = CallOptions & Init<Omit<messages.AttachFirecrackerRequest, "name" | "id">>;
 export type CloseOptions = CallOptions & { discard?: boolean };
 
@@ -168,6 +170,40 @@ export class Volume {
   async capture({ timeoutMs, signal, token = newToken(), ttlMs, ...request }: CaptureOptions = {}): Promise<Capture> {
     const checkpoint = { ...request, name: this.name, id: this.info.id, token, ttlMs: milliseconds(ttlMs) };
     return new Capture(this.#service, this.name, await this.#service.captureVolume({ checkpoint }, { timeoutMs, signal }));
+  }
+
+  /**
+   * Takes a `capture`, and opens up to 256 volumes on it without waiting for the bucket. They have this volume's grant.
+   * A child is a name, or a name and the sandbox that its first checkpoint creates.
+   * With `capture`, it forks that earlier one of this volume's, and takes none.
+   */
+  async forkMany(
+    children: readonly (string | Init<messages.Fork>)[],
+    { timeoutMs, signal, token = newToken(), ttlMs, capture, ...saving }: ForkOptions = {},
+  ): Promise<{ children: Volume[]; capture: Capture }> {
+    const request = {
+      checkpoint: { ...saving, name: this.name, id: this.info.id, token, ttlMs: milliseconds(ttlMs) },
+      children: children.map((child) => (typeof child === "string" ? { name: child } : child)),
+      capture: capture?.info.token,
+    };
+    const reply = await this.#service.forkVolume(request, { timeoutMs, signal });
+    return {
+      children: reply.children.map((info) => new Volume(this.#service, info)),
+      capture: new Capture(this.#service, this.name, present(reply.capture)),
+    };
+  }
+
+  /**
+   * Goes back to one of this volume's captures, to a checkpoint by its ID, or with null to where it was forked or opened.
+   * It drops the writes since the last capture, and kills a VMM that the agent has started or attached, so start the VM again.
+   * It resolves to the capture that saves the rollback, or to null if the volume has gone back to its start before any checkpoint.
+   */
+  async rollBack(to: Capture | string | null, { timeoutMs, signal, token = newToken(), ...rest }: RollBackOptions = {}): Promise<Capture | null> {
+    if (to === undefined) throw new TypeError("give a capture, a snapshot's ID, or null for the start");
+    const target = to === null ? { start: true } : typeof to === "string" ? { snapshot: to } : { capture: to.info.token };
+    const reply = await this.#service.rollBackVolume({ ...rest, ...target, name: this.name, id: this.info.id, token }, { timeoutMs, signal });
+    this.info = present(reply.volume);
+    return reply.capture ? new Capture(this.#service, this.name, reply.capture) : null;
   }
 
   /** Has the agent call `checkpoint` at an interval, until the volume is closed. Null ends that. Agent.status shows a failure. */

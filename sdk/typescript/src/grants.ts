@@ -16,6 +16,8 @@ export interface GrantOptions {
   sandbox?: Pick<Sandbox, "id" | "namespace">;
   /** The generation of the sandbox's writer, which the host may depose. */
   takeOver?: bigint;
+  /** Allows Volume.rollBack of the sandbox that the host writes. */
+  mayRollBack?: boolean;
   /** The name of a sandbox that the host may create and open, in place of those. */
   newSandbox?: string;
   /** The ID of the snapshot or sandbox that the new sandbox starts from. */
@@ -55,7 +57,7 @@ export function signGrant(apiKey: string, options: GrantOptions): string {
   if (!namespace && (labels || hostLabels)) throw new TypeError("a grant has labels only if it has a namespace");
   checkComplete("labels", labels ?? {});
   const deadline = namespace ? Date.now() + milliseconds(validForMs) : undefined;
-  const opens = { sandbox: sandbox?.id, take_over: takeOver ? String(takeOver) : undefined };
+  const opens = { sandbox: sandbox?.id, take_over: takeOver ? String(takeOver) : undefined, may_roll_back: options.mayRollBack ? true : undefined };
   const text = JSON.stringify({ host, token, snapshot, namespace, labels, host_labels: hostLabels, deadline_unix_ms: deadline, ...opens, ...creates });
   return sign(apiKey, "tmg1", Buffer.from(text).toString("base64url"));
 }

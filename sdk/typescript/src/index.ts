@@ -1,7 +1,7 @@
 // Checkpoint, fork and resume microVM sandboxes with Tidemark. Agent drives the volumes
 // of this host, and Cluster manages snapshots, names, grants and usage.
 
-export { Agent, type AgentOptions, type AttachFirecrackerOptions, type AttachOptions, Capture, type CaptureOptions, type CheckpointOptions, type CloseOptions, type CreateVolumeOptions, type OpenVolumeOptions, type SavingOptions, Volume } from "./agent.js";
+export { Agent, type AgentOptions, type AttachFirecrackerOptions, type AttachOptions, Capture, type CaptureOptions, type CheckpointOptions, type CloseOptions, type CreateVolumeOptions, type ForkOptions, type OpenVolumeOptions, type RollBackOptions, type SavingOptions, Volume } from "./agent.js";
 export { Cluster, type ClusterOptions, type DeleteOptions, type EventOptions, type ListNamesOptions, type ListSnapshotsOptions, type NameOptions } from "./cluster.js";
 export type { Init } from "./codec.js";
 export { ConfigurationError, hasReason, TidemarkError } from "./errors.js";

@@ -192,7 +192,7 @@ export interface AttachVmResponse {
  * the same changes. The volume may be closed. A token is remembered as a checkpoint's is, and an unknown one gets `not_found`. */
 export interface AwaitCaptureRequest {
   name: string;
-  /** the volume's; by default, that of the last volume with the name */
+  /** the volume's, now or before a rollback; by default, that of the last volume with the name */
   id: bigint;
   token: string;
 }
@@ -678,6 +678,34 @@ export interface Firecracker {
   socket: string;
   /** where it sees the volume's files; by default, the volume's path */
   directory: string;
+}
+
+export interface Fork {
+  /** of the new volume */
+  name: string;
+  /** The name of a new sandbox, which the child's first checkpoint creates, as with `save_as`. A child that never saves leaves nothing. */
+  sandbox: string;
+}
+
+/** Captures a volume, and makes other volumes that start from that capture. It waits for neither the catalog nor the bucket.
+ * The children's VMs share their memory. A child has no `snapshot` until the capture is durable, and its own checkpoints
+ * come after that. If the capture fails, each child saves those bytes itself. Where hosts need grants, the children have
+ * the volume's terms, as with `fork_of`. After an error there are no new children, unless it is `unavailable`. */
+export interface ForkVolumeRequest {
+  /** As in CaptureVolumeRequest, and AwaitCapture takes its token. A repeat makes only the children that are lacking. */
+  checkpoint?: CheckpointVolumeRequest;
+  /** from 1 to 256 */
+  children: Fork[];
+  /** The token of one of the volume's earlier captures, to fork in place of a new one. Only the name, the ID and the token of
+   * `checkpoint` then count. If a merge has left that capture behind, the call pins its snapshot. */
+  capture: string;
+}
+
+export interface ForkVolumeResponse {
+  /** in the order of the request */
+  children: Volume[];
+  /** the one that they start from */
+  capture?: CaptureVolumeResponse;
 }
 
 export interface GetAgentStatusRequest {
@@ -1792,6 +1820,36 @@ export interface RollBackSandboxRequest {
   caller?: Caller;
 }
 
+/** Takes a volume back to an earlier state, and drops what was written since its last capture or checkpoint. It kills the
+ * volume's VMM if the agent has started or attached that, and is refused with `volume_in_use` while any other uses the volume.
+ * 
+ * The volume keeps its name, its sandbox, its terms and its schedule, and gets a new ID. Start its VM as after an open.
+ * Its waiting captures still become durable. The rollback follows them as one more capture, and only then moves a sandbox's head.
+ * The call waits for the catalog only if the host no longer holds the target. Under a grant, a sandbox needs `may_roll_back`. */
+export interface RollBackVolumeRequest {
+  name: string;
+  /** as in CheckpointVolumeRequest */
+  id: bigint;
+  /** as in CaptureVolumeRequest */
+  token: string;
+  /** the token of one of its captures, which need not be durable */
+  capture?: string;
+  /** the ID of one of its checkpoints, or of its sandbox's */
+  snapshot?: string;
+  /** the point at which it was forked or opened */
+  start?: boolean;
+  /** For the rollback's checkpoint. A volume that writes no sandbox has those of its last checkpoint by default. */
+  labels: Record<string, string>;
+  /** where hosts need grants and this one no longer holds the target: one that names that snapshot */
+  grant: string;
+}
+
+export interface RollBackVolumeResponse {
+  volume?: Volume;
+  /** For AwaitCapture. It is absent if the volume has gone back to its start before any checkpoint, and so has nothing to save. */
+  capture?: CaptureVolumeResponse;
+}
+
 export interface Sandbox {
   id: string;
   /** its namespace, a slash, and a name of its own, as in "acme/box" */
@@ -2136,6 +2194,8 @@ export interface Terms {
   sandbox: string;
   /** the generation that its open could depose */
   takeOver: bigint;
+  /** the host's agent may roll that sandbox back; see RollBackVolume */
+  mayRollBack: boolean;
   /** of the root key under which `key` was made; 0 in the holds of earlier versions */
   rootVersion: number;
 }
@@ -2227,6 +2287,8 @@ export interface Volume {
   keepsState: boolean;
   /** those that are not durable yet; see CaptureVolume */
   waitingCaptures: number;
+  /** the sandbox that its next checkpoint will create; see Fork */
+  saveAs: string;
 }
 
 /** Fetches a snapshot into the host's cache, and answers when that is done. The working set comes first, and then

@@ -76,6 +76,14 @@ export class AgentService {
     return decode(schema, "AwaitCaptureResponse", await this.transport.call("/tidemark.v1.AgentService/AwaitCapture", request, options));
   }
 
+  async forkVolume(request: Init<messages.ForkVolumeRequest>, options?: CallOptions): Promise<messages.ForkVolumeResponse> {
+    return decode(schema, "ForkVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/ForkVolume", request, options));
+  }
+
+  async rollBackVolume(request: Init<messages.RollBackVolumeRequest>, options?: CallOptions): Promise<messages.RollBackVolumeResponse> {
+    return decode(schema, "RollBackVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/RollBackVolume", request, options));
+  }
+
   async scheduleCheckpoints(request: Init<messages.ScheduleCheckpointsRequest>, options?: CallOptions): Promise<messages.ScheduleCheckpointsResponse> {
     return decode(schema, "ScheduleCheckpointsResponse", await this.transport.call("/tidemark.v1.AgentService/ScheduleCheckpoints", request, options));
   }
@@ -661,6 +669,19 @@ const schema: Schema = {
   Firecracker: {
     socket: { type: "string" },
     directory: { type: "string" },
+  },
+  Fork: {
+    name: { type: "string" },
+    sandbox: { type: "string" },
+  },
+  ForkVolumeRequest: {
+    checkpoint: { type: "CheckpointVolumeRequest", shape: "optional" },
+    children: { type: "Fork", shape: "list" },
+    capture: { type: "string" },
+  },
+  ForkVolumeResponse: {
+    children: { type: "Volume", shape: "list" },
+    capture: { type: "CaptureVolumeResponse", shape: "optional" },
   },
   GetAgentStatusRequest: {
   },
@@ -1270,6 +1291,20 @@ const schema: Schema = {
     toSequence: { type: "bigint" },
     caller: { type: "Caller", shape: "optional" },
   },
+  RollBackVolumeRequest: {
+    name: { type: "string" },
+    id: { type: "bigint" },
+    token: { type: "string" },
+    capture: { type: "string", shape: "optional" },
+    snapshot: { type: "string", shape: "optional" },
+    start: { type: "boolean", shape: "optional" },
+    labels: { type: "string", shape: "map" },
+    grant: { type: "string" },
+  },
+  RollBackVolumeResponse: {
+    volume: { type: "Volume", shape: "optional" },
+    capture: { type: "CaptureVolumeResponse", shape: "optional" },
+  },
   Sandbox: {
     id: { type: "string" },
     name: { type: "string" },
@@ -1452,6 +1487,7 @@ const schema: Schema = {
     deadlineUnixMs: { type: "number" },
     sandbox: { type: "string" },
     takeOver: { type: "bigint" },
+    mayRollBack: { type: "boolean" },
     rootVersion: { type: "number" },
   },
   Transfer: {
@@ -1499,6 +1535,7 @@ const schema: Schema = {
     recovered: { type: "boolean" },
     keepsState: { type: "boolean" },
     waitingCaptures: { type: "number" },
+    saveAs: { type: "string" },
   },
   WarmSnapshotRequest: {
     snapshot: { type: "string" },

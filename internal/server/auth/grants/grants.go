@@ -246,7 +246,7 @@ func (c *Checker) verifyGrant(caller *api.Caller, text, token string) (*api.Term
 	terms := &api.Terms{
 		Key: key.ID, RootVersion: key.Version, Token: grant.Token, Snapshot: grant.Snapshot,
 		Namespace: grant.Namespace, Labels: grant.Labels, HostLabels: grant.HostLabels,
-		Sandbox: grant.Sandbox, TakeOver: grant.TakeOver,
+		Sandbox: grant.Sandbox, TakeOver: grant.TakeOver, MayRollBack: grant.MayRollBack,
 		DeadlineUnixMs: min(grant.DeadlineMs, key.ExpiresMs),
 	}
 	return terms, &signedGrant{grant, key}, c.checkRevocation(terms)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import logging
 import os
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from datetime import timedelta
 from pathlib import Path
@@ -221,6 +221,54 @@ class Volume:
         """
         checkpoint = replace(self._saving(namespace, labels, ttl, vmm, as_is), token=token or new_token())
         return Capture(self._service, self.name, self._service.capture_volume(messages.CaptureVolumeRequest(checkpoint=checkpoint)))
+
+    def fork_many(
+        self,
+        children: Sequence[str] | Mapping[str, str],
+        *,
+        capture: Capture | None = None,
+        namespace: str = "",
+        labels: Mapping[str, str] | None = None,
+        ttl: timedelta | None = None,
+        vmm: _Vmm = None,
+        as_is: bool = False,
+        token: str | None = None,
+    ) -> tuple[list[Volume], Capture]:
+        """Takes a `capture`, and opens volumes on it without waiting for the bucket. It returns those, and the capture.
+
+        `children` has up to 256 names. As a mapping, it also names the sandbox that each one's first checkpoint creates.
+        With `capture`, it forks that earlier one of this volume's, and takes none. The children have this volume's grant.
+        """
+        if isinstance(children, str):
+            raise TypeError("children is a list of names")
+        sandboxes = children if isinstance(children, Mapping) else {}
+        request = messages.ForkVolumeRequest(
+            checkpoint=replace(self._saving(namespace, labels, ttl, vmm, as_is), token=token or new_token()),
+            children=[messages.Fork(name=name, sandbox=sandboxes.get(name, "")) for name in children],
+            capture=capture.info.token if capture else "",
+        )
+        reply = self._service.fork_volume(request)
+        return [Volume(self._service, info) for info in reply.children], Capture(self._service, self.name, present(reply.capture))
+
+    def roll_back(
+        self, to: Capture | str | None, *, labels: Mapping[str, str] | None = None, grant: str = "", token: str | None = None
+    ) -> Capture | None:
+        """Goes back to one of this volume's captures, to a checkpoint by its ID, or with None to where it was forked or opened.
+
+        It drops the writes since the last capture, and kills a VMM that the agent has started or attached, so start the VM again.
+        It returns the capture that saves the rollback, or None if the volume has gone back to its start before any checkpoint.
+        `grant` names the target, and is needed only if hosts need grants and this one no longer holds it.
+        """
+        request = messages.RollBackVolumeRequest(name=self.name, id=self.info.id, token=token or new_token(), labels=dict(labels or {}), grant=grant)
+        if to is None:
+            request = replace(request, start=True)
+        elif isinstance(to, Capture):
+            request = replace(request, capture=to.info.token)
+        else:
+            request = replace(request, snapshot=to)
+        reply = self._service.roll_back_volume(request)
+        self.info = present(reply.volume)
+        return Capture(self._service, self.name, reply.capture) if reply.capture else None
 
     def checkpoint_every(
         self,

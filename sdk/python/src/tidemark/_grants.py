@@ -31,6 +31,7 @@ def sign_grant(
     snapshot: str | None = None,
     sandbox: Sandbox | None = None,
     take_over: int = 0,
+    may_roll_back: bool = False,
     new_sandbox: str | None = None,
     source: str | None = None,
     ttl: timedelta | None = None,
@@ -48,7 +49,7 @@ def sign_grant(
     revoke the grant, whose ID is "grant-" and its token.
 
     With `sandbox` in place of a snapshot, the host may open that and checkpoint in its
-    namespace. It may depose the writer whose generation is `take_over`.
+    namespace. It may depose the writer whose generation is `take_over`. `Volume.roll_back` of a sandbox needs `may_roll_back`.
 
     With `new_sandbox`, which is a name, the host may create that sandbox and open it. It starts from
     `source`, which is the ID of a snapshot or a sandbox, and is deleted after `ttl`.
@@ -83,6 +84,7 @@ def sign_grant(
         "deadline_unix_ms": time.time_ns() // 1_000_000 + milliseconds(valid_for) if namespace else None,
         "sandbox": sandbox and sandbox.id,
         "take_over": take_over and str(take_over),
+        "may_roll_back": may_roll_back,
         "new_sandbox": new_sandbox,
         "source": source,
         "ttl_ms": milliseconds(ttl),

@@ -180,7 +180,7 @@ class AwaitCaptureRequest:
     the same changes. The volume may be closed. A token is remembered as a checkpoint's is, and an unknown one gets `not_found`."""
     name: str = ""
     id: int = 0
-    """the volume's; by default, that of the last volume with the name"""
+    """the volume's, now or before a rollback; by default, that of the last volume with the name"""
     token: str = ""
 
 
@@ -710,6 +710,37 @@ class Firecracker:
     """the absolute path of its API socket"""
     directory: str = ""
     """where it sees the volume's files; by default, the volume's path"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Fork:
+    name: str = ""
+    """of the new volume"""
+    sandbox: str = ""
+    """The name of a new sandbox, which the child's first checkpoint creates, as with `save_as`. A child that never saves leaves nothing."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ForkVolumeRequest:
+    """Captures a volume, and makes other volumes that start from that capture. It waits for neither the catalog nor the bucket.
+    The children's VMs share their memory. A child has no `snapshot` until the capture is durable, and its own checkpoints
+    come after that. If the capture fails, each child saves those bytes itself. Where hosts need grants, the children have
+    the volume's terms, as with `fork_of`. After an error there are no new children, unless it is `unavailable`."""
+    checkpoint: CheckpointVolumeRequest | None = None
+    """As in CaptureVolumeRequest, and AwaitCapture takes its token. A repeat makes only the children that are lacking."""
+    children: list[Fork] = field(default_factory=list)
+    """from 1 to 256"""
+    capture: str = ""
+    """The token of one of the volume's earlier captures, to fork in place of a new one. Only the name, the ID and the token of
+    `checkpoint` then count. If a merge has left that capture behind, the call pins its snapshot."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ForkVolumeResponse:
+    children: list[Volume] = field(default_factory=list)
+    """in the order of the request"""
+    capture: CaptureVolumeResponse | None = None
+    """the one that they start from"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1924,6 +1955,38 @@ class RollBackSandboxRequest:
 
 
 @dataclass(frozen=True, kw_only=True)
+class RollBackVolumeRequest:
+    """Takes a volume back to an earlier state, and drops what was written since its last capture or checkpoint. It kills the
+    volume's VMM if the agent has started or attached that, and is refused with `volume_in_use` while any other uses the volume.
+    
+    The volume keeps its name, its sandbox, its terms and its schedule, and gets a new ID. Start its VM as after an open.
+    Its waiting captures still become durable. The rollback follows them as one more capture, and only then moves a sandbox's head.
+    The call waits for the catalog only if the host no longer holds the target. Under a grant, a sandbox needs `may_roll_back`."""
+    name: str = ""
+    id: int = 0
+    """as in CheckpointVolumeRequest"""
+    token: str = ""
+    """as in CaptureVolumeRequest"""
+    capture: str | None = None
+    """the token of one of its captures, which need not be durable"""
+    snapshot: str | None = None
+    """the ID of one of its checkpoints, or of its sandbox's"""
+    start: bool | None = None
+    """the point at which it was forked or opened"""
+    labels: dict[str, str] = field(default_factory=dict)
+    """For the rollback's checkpoint. A volume that writes no sandbox has those of its last checkpoint by default."""
+    grant: str = ""
+    """where hosts need grants and this one no longer holds the target: one that names that snapshot"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class RollBackVolumeResponse:
+    volume: Volume | None = None
+    capture: CaptureVolumeResponse | None = None
+    """For AwaitCapture. It is absent if the volume has gone back to its start before any checkpoint, and so has nothing to save."""
+
+
+@dataclass(frozen=True, kw_only=True)
 class Sandbox:
     id: str = ""
     name: str = ""
@@ -2304,6 +2367,8 @@ class Terms:
     """the one that the grant named, if any"""
     take_over: int = 0
     """the generation that its open could depose"""
+    may_roll_back: bool = False
+    """the host's agent may roll that sandbox back; see RollBackVolume"""
     root_version: int = 0
     """of the root key under which `key` was made; 0 in the holds of earlier versions"""
 
@@ -2401,6 +2466,8 @@ class Volume:
     """A recovered volume's file `state` may be data, or a whole VM's. Save it with `as_is`, since `no_vm` drops that file."""
     waiting_captures: int = 0
     """those that are not durable yet; see CaptureVolume"""
+    save_as: str = ""
+    """the sandbox that its next checkpoint will create; see Fork"""
 
 
 @dataclass(frozen=True, kw_only=True)

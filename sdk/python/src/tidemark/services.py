@@ -62,6 +62,12 @@ class AgentService:
     def await_capture(self, request: messages.AwaitCaptureRequest, *, timeout: float | None = None) -> messages.AwaitCaptureResponse:
         return self._transport.call("/tidemark.v1.AgentService/AwaitCapture", request, messages.AwaitCaptureResponse, timeout)
 
+    def fork_volume(self, request: messages.ForkVolumeRequest, *, timeout: float | None = None) -> messages.ForkVolumeResponse:
+        return self._transport.call("/tidemark.v1.AgentService/ForkVolume", request, messages.ForkVolumeResponse, timeout)
+
+    def roll_back_volume(self, request: messages.RollBackVolumeRequest, *, timeout: float | None = None) -> messages.RollBackVolumeResponse:
+        return self._transport.call("/tidemark.v1.AgentService/RollBackVolume", request, messages.RollBackVolumeResponse, timeout)
+
     def schedule_checkpoints(self, request: messages.ScheduleCheckpointsRequest, *, timeout: float | None = None) -> messages.ScheduleCheckpointsResponse:
         return self._transport.call("/tidemark.v1.AgentService/ScheduleCheckpoints", request, messages.ScheduleCheckpointsResponse, timeout)
 
