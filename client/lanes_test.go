@@ -10,6 +10,9 @@ import (
 	"github.com/tidemark/tidemark/client"
 )
 
+// someRetries take a client several seconds, while no call is answered.
+const someRetries = 25
+
 // At its limit on holds, a shard refuses pins until one is released. So a release must not queue behind them.
 func TestRefusedPinsHoldUpNoRelease(t *testing.T) {
 	const pins = 512 // as many as a lane has in flight
@@ -26,7 +29,7 @@ func TestRefusedPinsHoldUpNoRelease(t *testing.T) {
 		for range pins {
 			waiting.Go(func() { _, _ = host.Pin(ctx, snapshot) })
 		}
-		eventually(t, "the pins have been refused", func() bool { return f.count("Pin") > 3*pins })
+		eventually(t, "the pins have been refused", func() bool { return f.count("Pin") > pins+someRetries })
 
 		err = held.Release(within(t, 15*time.Second))
 		if sent := f.count("Release"); sent == 0 {

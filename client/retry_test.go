@@ -273,7 +273,7 @@ func TestCallsThatMeetOverloadAreNotPassedByNewerOnes(t *testing.T) {
 		for i := range calls {
 			group.Go(func() { _, _ = c.Raw().Publish(ctx, &api.PublishRequest{Head: "l0-fake", Token: strconv.Itoa(i)}) })
 		}
-		eventually(t, "each has been refused a few times", func() bool { return f.count("Publish") >= 3*calls })
+		eventually(t, "refused calls have been retried for some seconds", func() bool { return f.count("Publish") >= bound+someRetries })
 		f.with(func() {
 			if len(tried) > bound {
 				t.Errorf("%d calls have had a turn", len(tried))
@@ -323,7 +323,7 @@ func TestOverloadHoldsUpNoHeartbeatOrFence(t *testing.T) {
 				_, _ = c.Raw().Pin(ctx, &api.PinRequest{Target: &api.PinRequest_Snapshot{Snapshot: "s0-fake"}})
 			})
 		}
-		eventually(t, "the lane is full", func() bool { return f.count("Pin") >= 3*calls })
+		eventually(t, "the lane is full", func() bool { return f.count("Pin") >= 512+someRetries })
 		group.Go(func() { _, _ = c.Raw().Heartbeat(ctx, &api.HeartbeatRequest{}) })
 		group.Go(func() { _, _ = c.Raw().FenceHost(ctx, &api.FenceHostRequest{}) })
 		eventually(t, "both are sent", func() bool { return f.count("Heartbeat") > 0 && f.count("FenceHost") > 0 })

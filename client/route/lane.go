@@ -66,6 +66,9 @@ func (l lane) whenAbandoned() lane {
 	return abandoned
 }
 
+// isVital reports whether the lane's calls are few, and too important to wait for the budget of retries.
+func (l lane) isVital() bool { return l == heartbeats || l == fences }
+
 func (l lane) isAbandoned() bool { return l == abandoned || l == abandonedReleases }
 
 // laneOf returns the lane of a request whose target names none.
@@ -84,7 +87,7 @@ func laneOf(request any) lane {
 // A laneState is what the calls of one lane of one shard share.
 type laneState struct {
 	slots
-	outage
+	retrying chan struct{} // a lock, held by the call that is retried next
 }
 
 func (r *Router) lane(to target) *laneState {
@@ -94,7 +97,7 @@ func (r *Router) lane(to target) *laneState {
 		if to.lane.isAbandoned() {
 			width = 1
 		}
-		state, _ = r.lanes.LoadOrStore(to, &laneState{slots{free: width, freshFirst: to.lane == beginnings}, outage{scout: make(chan struct{}, 1)}})
+		state, _ = r.lanes.LoadOrStore(to, &laneState{slots{free: width, freshFirst: to.lane == beginnings}, make(chan struct{}, 1)})
 	}
 	return state.(*laneState)
 }

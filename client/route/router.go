@@ -34,6 +34,7 @@ var ErrClosed = errors.New("the client is closed")
 type Router struct {
 	tickets    tickets
 	spreader   spreader
+	retries    retryBudget
 	anchors    atomic.Uint32 // how many shards resolve the names of sandboxes; 0 until that is known
 	http       *http.Client
 	seeds      []string
@@ -231,7 +232,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		a.mismatch, _ = errors.AsType[*mismatch](err)
 		r.end(a, err == nil, refused != nil, cut != nil)
 		if err == nil || refused != nil && !refused.Reason.Retryable() {
-			lane.noteAnswer()
+			r.retries.noteAnswer(repeated)
 		}
 		if a.mismatch != nil {
 			refused = r.misconfigured()
@@ -268,7 +269,8 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		// An overloaded leader is still the leader, so retrying through another node would only add
 		// work. The call also keeps its slot in the lane. Otherwise newer calls would overtake it
 		// for as long as the overload lasts.
-		if refused != nil && refused.Reason == api.Overloaded {
+		isOverloaded := refused != nil && refused.Reason == api.Overloaded
+		if isOverloaded {
 			failed = nil
 			pause.Lengthen()
 		} else {
@@ -280,8 +282,10 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		if cut == errDeposed {
 			continue // the new leader is known, so there is nothing to wait for
 		}
+		// When a node dies, all its calls must get to another at once.
+		isFree := to.lane.isVital() || !repeated && !isOverloaded
 		// A try that a node has kept waiting needs no pause. So a backlog waits there, and starts as soon as a core is free.
-		if err := lane.awaitRetry(ctx, r.life, pause.Next()-time.Since(a.started), a.turnedAway); err != nil {
+		if err := r.awaitRetry(ctx, lane, pause.Next()-time.Since(a.started), isFree); err != nil {
 			return nil, unanswered(err, last)
 		}
 		// An abandoned call keeps its slot while it pauses, which paces the whole lane. Then it
@@ -353,6 +357,7 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 		a.node.down = false
 	case !cut:
 		a.node.down = true
+		r.probeCredit.noteFailure()
 		a.node.mismatch = a.mismatch
 	}
 	if (succeeded || a.turnedAway) && !a.long {

@@ -57,7 +57,7 @@ func (r *Router) watch() {
 	inDoubt := stalled != nil && (stalled.silent(now) || waited > frozenAfter && r.probeCredit.isLeft(now))
 	if inDoubt && now.Sub(r.refreshed) >= probeGap(waited) || now.Sub(r.refreshed) >= refreshEvery {
 		r.refreshed = now
-		r.probe(r.other(rand.N(len(r.preferred())), stalled, now), now)
+		r.probe(r.other(rand.N(len(r.preferred())), stalled, now), now, inDoubt)
 		r.closeIdle(now)
 	}
 	r.watching = r.waiting.Len() > 0
@@ -85,7 +85,7 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 				waited = age
 			}
 			if now.Sub(n.probed) >= probeGap(waited) && (n.down || r.probeCredit.isLeft(now)) {
-				r.probe(n, now)
+				r.probe(n, now, !n.down)
 			}
 		}
 		switch {
@@ -97,6 +97,7 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 			n.down = true
 			a.cancel(errFrozen)
 		case a.leader != nil && a.leader != r.leaders[a.shard]:
+			r.probeCredit.noteFailure()
 			a.cancel(errDeposed)
 		case age > a.timeout && a.mayBeLost():
 			a.cancel(errOverdue)
@@ -139,11 +140,12 @@ func (n *node) silent(now time.Time) bool {
 	return n.down || n.probing && n.probed.Before(now)
 }
 
+// allowedSilence grows with the times of recent calls, since the call is made twice if its node was only slow.
 func (a *attempt) allowedSilence() time.Duration {
 	if a.leader != nil && a.leader != a.node {
-		return relayFrozenAfter
+		return max(relayFrozenAfter, a.patience.slowestRecent())
 	}
-	return frozenAfter
+	return max(frozenAfter, a.patience.slowestRecent())
 }
 
 func probeGap(trouble time.Duration) time.Duration { return min(trouble/probeSlowdown, probeRarely) }
@@ -152,13 +154,13 @@ func probeGap(trouble time.Duration) time.Duration { return min(trouble/probeSlo
 // a call would have used if they were up.
 func (r *Router) probeIfDown(n *node, now time.Time) {
 	if n.down && now.Sub(n.probed) >= probeGap(now.Sub(n.heard)) {
-		r.probe(n, now)
+		r.probe(n, now, false)
 	}
 }
 
 // probe asks a node for the topology, which shows both that it is alive and
-// who leads.
-func (r *Router) probe(n *node, now time.Time) {
+// who leads. isAlarm says that a late call is the reason.
+func (r *Router) probe(n *node, now time.Time, isAlarm bool) {
 	if n.probing || now.Sub(n.probed) < probeEvery {
 		return
 	}
@@ -176,9 +178,13 @@ func (r *Router) probe(n *node, now time.Time) {
 		n.probing = false
 		if err == nil || stated {
 			r.hear(n, now, time.Now())
-			r.probeCredit.noteAnswer()
 		}
 		n.down = n.heard.Before(now)
+		if n.down {
+			r.probeCredit.noteFailure()
+		} else if isAlarm {
+			r.probeCredit.noteAnswer()
+		}
 		n.mismatch, _ = errors.AsType[*mismatch](err)
 		if err == nil {
 			r.learn(topology)

@@ -1,11 +1,11 @@
-const mostCredit = 50;
-const earnedEachSecond = 5;
+const mostCredit = 12;
+const earnedEachSecond = 2;
 // An answered retry pays for more than itself, so a backlog drains ever faster while the cluster has room.
-const earnedByRetry = 1.5;
+const earnedByRetry = 2;
 const earnedByCall = 0.1;
 
 /**
- * Limits the retries of all of a client's calls that were refused as overloaded.
+ * Limits the retries of all of a client's calls. The Go and Python SDKs have the same numbers.
  * If each call paced only its own retries, their sum would grow with the backlog.
  */
 export class RetryBudget {

@@ -112,6 +112,8 @@ export class Transport {
       } finally {
         this.#inFlight.release();
       }
+      // When a node dies, all its calls must get to another at once.
+      const isFree = failures.size === 0 && !hasReason(failure, "overloaded");
       failures.set(endpoint, failure);
       this.#throwIfMisconfigured([...failures.values()]);
       if (failure instanceof TryTimeout) tryTimeoutMs *= 2;
@@ -124,7 +126,7 @@ export class Transport {
         const waitMs = Math.max(Math.min((pauseMs * (1 + Math.random())) / 2, deadline - performance.now()), 0);
         await sleep(waitMs, undefined, { signal }).catch(() => signal?.throwIfAborted());
         pauseMs = Math.min(pauseMs * 1.5, longestPauseMs);
-        mustPause = hasReason(failure, "overloaded") && !this.#budget.take();
+        mustPause = !isFree && !this.#budget.take();
       }
       if (performance.now() >= Math.min(deadline, lastReached + this.#limits.maxAbsenceMs)) {
         const reason = hasReason(failure, "overloaded") ? "overloaded" : "unavailable";

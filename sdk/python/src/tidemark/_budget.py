@@ -1,12 +1,12 @@
-"""Limits the retries of all of a client's calls that were refused as overloaded."""
+"""Limits the retries of all of a client's calls. The Go and TypeScript SDKs have the same numbers."""
 
 import threading
 import time
 
-_MOST_CREDIT = 50.0
-_EARNED_EACH_SECOND = 5.0
+_MOST_CREDIT = 12.0
+_EARNED_EACH_SECOND = 2.0
 # An answered retry pays for more than itself, so a backlog drains ever faster while the cluster has room.
-_EARNED_BY_RETRY = 1.5
+_EARNED_BY_RETRY = 2.0
 _EARNED_BY_CALL = 0.1
 
 

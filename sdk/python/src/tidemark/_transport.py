@@ -112,6 +112,8 @@ class Transport:
                 raise
             finally:
                 self._in_flight.release()
+            # When a node dies, all its calls must get to another at once.
+            is_free = not failures and not isinstance(failure, OverloadedError)
             failures[endpoint] = failure
             self._raise_if_misconfigured(failures)
             if isinstance(failure, TimeoutError):
@@ -125,7 +127,7 @@ class Transport:
             while must_pause and time.monotonic() < deadline:
                 time.sleep(min(random.uniform(pause / 2, pause), _time_until(deadline)))
                 pause = min(pause * 1.5, _LONGEST_PAUSE)
-                must_pause = isinstance(failure, OverloadedError) and not self._budget.take()
+                must_pause = not is_free and not self._budget.take()
             if time.monotonic() >= min(deadline, last_reached + self._max_absence):
                 reason = "overloaded" if isinstance(failure, OverloadedError) else "unavailable"
                 raise error_for(reason, f"{reason}: gave up without an answer; {endpoint.name} last said: {failure}") from failure
