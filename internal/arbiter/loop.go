@@ -41,6 +41,8 @@ type Loop struct {
 	bytes          int   // how many its decisions have written
 	refusal        error // why the last decision is in no group
 	noteRefusal    func(error)
+	chores         choreCredit
+	awaited        bool // the open group has a decision that must not wait for company
 }
 
 // NewLoop returns a loop that decides nothing until Run.
@@ -127,7 +129,7 @@ func (l *Loop) Run(ctx context.Context) error {
 		}
 	}()
 	var pace pacer
-	var pausing <-chan time.Time
+	var pausing, riding <-chan time.Time
 	for l.order.Err() == nil {
 		filled := l.grants.filled
 		background := l.background
@@ -154,12 +156,18 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.inFlight = nil
 		case <-pausing:
 			pausing = nil
+		case <-riding:
+			l.awaited = true
 		case <-ctx.Done():
 			l.order.Abandon(ErrEnded)
 		}
 		if decisions, _ := l.order.Open(); decisions == 0 {
 			// Decisions that failed are in no group, so no cut would give their share back.
 			l.share = 0
+		} else if !l.awaited && l.share < backgroundShare {
+			if riding == nil { // All of a node's shards end their rides together, and so share a sync.
+				riding = time.After(batch.UntilNext(longestRide, time.Now()))
+			}
 		} else if l.inFlight == nil && (pausing == nil || l.full()) {
 			l.decideQueued(l.grants.len())
 			if len(l.open) > 1 { // A single caller never waits.
@@ -170,6 +178,7 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.open = make([]Request, 0, len(l.inFlight))
 			l.share = 0
 			l.bytes = 0
+			l.awaited, riding = false, nil
 		}
 		batch.Run(l.failed, nil)
 		l.failed = nil
@@ -213,7 +222,7 @@ func (l *Loop) hasRoomForBackground() bool {
 // decide adds a request to the open group or to the failed ones, or sends it on a detour.
 func (l *Loop) decide(d detour) {
 	r := d.Request
-	written := 0
+	written, rides := 0, false
 	l.refusal = r.Err()
 	if l.refusal == nil {
 		// The order answers at once only if the decision has failed. Run answers whole groups by itself.
@@ -221,6 +230,7 @@ func (l *Loop) decide(d detour) {
 			l.order.hot.Use(d.miss)
 			decideOrAbort(r, tx)
 			written = tx.Written()
+			rides = d.priority == Background && !l.awaited && l.chores.mayRide(tx, time.Now())
 		}, l.noteRefusal)
 	}
 	if miss, missed := l.refusal.(engine.Miss); missed {
@@ -233,6 +243,7 @@ func (l *Loop) decide(d detour) {
 	if l.refusal == nil {
 		l.open = append(l.open, r)
 		l.bytes += written
+		l.awaited = l.awaited || !rides
 	} else {
 		l.failed = append(l.failed, failure{r, l.refusal})
 	}

@@ -55,6 +55,7 @@ func (g *gaps) note(now time.Time, gap time.Duration, bounds silenceBounds) {
 // leader is deposed only if a majority suspects it.
 type detector struct {
 	bounds silenceBounds
+	jitter *jitter
 
 	mu           sync.Mutex
 	leader, term uint64
@@ -69,8 +70,8 @@ type detector struct {
 	elections int // since the last election that had a winner
 }
 
-func newDetector(now time.Time, term uint64, bounds silenceBounds) *detector {
-	return &detector{bounds: bounds, lastSign: now, retry: firstPreVoteRetry, ownTerm: term}
+func newDetector(now time.Time, term uint64, bounds silenceBounds, jitter *jitter) *detector {
+	return &detector{bounds: bounds, jitter: jitter, lastSign: now, retry: firstPreVoteRetry, ownTerm: term}
 }
 
 // heard notes a sign of life from a leader.
@@ -134,7 +135,7 @@ func (d *detector) silence(now time.Time) (silent, timeout time.Duration) {
 	if d.hungUp {
 		return silent, 0
 	}
-	return silent, min(max(2*longestGap, d.bounds.shortest), d.bounds.longest)
+	return silent, max(min(2*longestGap, d.bounds.longest), d.bounds.shortest, d.jitter.allowance())
 }
 
 // suspects reports whether the replica would grant another's pre-vote. It does so a little before

@@ -19,7 +19,7 @@ func standsAfter(d *detector, now time.Time, ownTerm uint64) (waited time.Durati
 func TestTheDetectorsTimeoutFollowsRecentSilences(t *testing.T) {
 	const heartbeat = 40 * time.Millisecond
 	now := time.Now()
-	d := newDetector(now, 7, defaults.silence)
+	d := newDetector(now, 7, defaults.silence, new(jitter))
 	for _, step := range []struct {
 		gap   time.Duration
 		times int
@@ -48,7 +48,7 @@ func TestTheDetectorsTimeoutFollowsRecentSilences(t *testing.T) {
 
 func TestTheDetectorLeavesTimeForAnElection(t *testing.T) {
 	now := time.Now()
-	d := newDetector(now, 7, defaults.silence)
+	d := newDetector(now, 7, defaults.silence, new(jitter))
 	d.heard(now, 1, 7)
 	d.hangUp(2)
 	if d.suspects(now) {
@@ -70,7 +70,7 @@ func TestTheDetectorLeavesTimeForAnElection(t *testing.T) {
 
 func TestElectionsThatFailGetLongerUntilOneHasAWinner(t *testing.T) {
 	now := time.Now()
-	d := newDetector(now, 7, defaults.silence)
+	d := newDetector(now, 7, defaults.silence, new(jitter))
 	term := uint64(7)
 	elect := func(timeouts time.Duration) {
 		t.Helper()

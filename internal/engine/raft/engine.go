@@ -133,6 +133,7 @@ type Engine struct {
 	wal            *wal.WAL
 	network        *network
 	pulses         pulses
+	jitter         jitter
 	generation     atomic.Uint64 // of this node's pulses
 	stirred        chan struct{} // wakes beat
 	opened         time.Time
@@ -210,6 +211,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	e.usable.Store(math.MaxUint64)
 	e.supervisors.Store(&map[ids.Shard]*supervisor{})
 	talk.Report, talk.ShardReport, talk.OnLapse = e.report, e.shardReport, e.nudgeReplicas
+	talk.Jitter = e.jitter.allowance
 	e.peers, err = gossip.Open(talk)
 	if err == nil {
 		err = e.findReplicas()

@@ -135,6 +135,7 @@ func (e *Engine) beat(ctx context.Context) {
 		b.late = gap > beatEvery+ownPause
 		b.lost = gap - beatEvery
 		b.now = time.Now()
+		e.jitter.note(b.now, b.lost)
 		begins := func(period time.Duration) bool { return clock.Periods(b.now, period) != clock.Periods(last, period) }
 		b.pulses, b.idle = begins(pulseEvery), true
 		generation := e.generation.Load()
@@ -229,7 +230,7 @@ func (r *replica) beatAsLeader(b *beat, term uint64) {
 		return
 	}
 	commit := r.node.BasicStatus().GetCommit()
-	halfTimeout := r.k.e.tuning.quorumTimeout / 2
+	halfTimeout := r.k.e.quorumTimeout() / 2
 	voters := 0
 	heard := 0
 	r.node.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {

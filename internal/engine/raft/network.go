@@ -126,7 +126,7 @@ func (e *Engine) serveHeartbeats(w http.ResponseWriter, req *http.Request) {
 		}
 		p.sleepy = p.sleepy && sender != nil
 		if p.isPulse() {
-			sender = e.pulses.hear(time.Now(), from, p, e.tuning.silence)
+			sender = e.pulses.hear(time.Now(), from, p, e.tuning.silence, &e.jitter)
 		} else if r := e.running(p.shard); r != nil {
 			r.receiveHeartbeat(p, sender)
 		}

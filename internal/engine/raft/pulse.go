@@ -40,7 +40,7 @@ func (p *pulse) overdue(now time.Time) (by, longest time.Duration) {
 type pulses struct{ byURL sync.Map }
 
 // hear takes the first heartbeat of a frame, which is from the node itself.
-func (ps *pulses) hear(now time.Time, url string, h heartbeat, bounds silenceBounds) *pulse {
+func (ps *pulses) hear(now time.Time, url string, h heartbeat, bounds silenceBounds, jitter *jitter) *pulse {
 	known, _ := ps.byURL.Load(url)
 	p, _ := known.(*pulse)
 	if p == nil || p.generation != h.term {
@@ -50,7 +50,9 @@ func (ps *pulses) hear(now time.Time, url string, h heartbeat, bounds silenceBou
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.leads && h.fromLeader {
-		p.gaps.note(now, now.Sub(p.at)-pulseEvery, bounds)
+		late := now.Sub(p.at) - pulseEvery
+		p.gaps.note(now, late, bounds)
+		jitter.note(now, late)
 	}
 	p.at, p.leads = now, h.fromLeader
 	return p

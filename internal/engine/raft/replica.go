@@ -71,7 +71,7 @@ func (k *supervisor) start(ctx context.Context, d *disk, pass cluster.Pass) (*re
 	if err := r.digestCheck.recall(filepath.Join(k.replicaDir(k.id), differsFile)); err != nil {
 		return nil, fmt.Errorf("reading which replicas differ: %w", err)
 	}
-	r.detector = newDetector(time.Now(), d.log.Status().Term, k.e.tuning.silence)
+	r.detector = newDetector(time.Now(), d.log.Status().Term, k.e.tuning.silence, &k.e.jitter)
 	if err := r.startRaft(); err != nil {
 		return nil, err
 	}

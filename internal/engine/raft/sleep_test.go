@@ -136,13 +136,13 @@ func TestALatePulseIsNoticedAsSoonAsAMissingHeartbeat(t *testing.T) {
 	pulseFor := func(d time.Duration, generation uint64) (p *pulse) {
 		for until := now.Add(d); now.Before(until); {
 			now = now.Add(pulseEvery)
-			p = heard.hear(now, "leader", heartbeat{term: generation, fromLeader: true}, defaults.silence)
+			p = heard.hear(now, "leader", heartbeat{term: generation, fromLeader: true}, defaults.silence, new(jitter))
 		}
 		return p
 	}
 	asleep := func(generation uint64) *detector {
 		p := pulseFor(time.Second, generation)
-		d := newDetector(now, 7, defaults.silence)
+		d := newDetector(now, 7, defaults.silence, new(jitter))
 		d.heard(now, 1, 7)
 		d.countOn(p, 7)
 		pulseFor(time.Minute, generation)

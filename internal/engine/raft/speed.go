@@ -36,6 +36,7 @@ func (e *Engine) measureSpeed(ctx context.Context) {
 		}
 		measured := e.measure(now, view, last)
 		measured.Saturated = now.Before(saturatedUntil)
+		history.Jitter = e.jitter.allowance()
 		measured.CPU = int(100 * averageUse)
 		speed := history.Observe(now, view, e.self.URL, measured)
 		e.mu.Lock()

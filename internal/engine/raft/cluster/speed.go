@@ -22,6 +22,8 @@ const (
 	strictFactor = 10
 	// A node whose delay is less than 1.5 times its limit counts as slow only after this long.
 	mildTimeout = 2 * time.Second
+	// Where nodes often stall, one must stay late for this many of the longest stalls. The next leader would stall too.
+	jittersToBeSlow = 8
 	// A late node counts as overloaded rather than slow if its share of the load is more than
 	// overload times its average over about the last shareMemory observations. That lasts for at
 	// most longestExcuse.
@@ -61,6 +63,9 @@ type Speed struct {
 
 // A SpeedHistory turns a node's regular measurements into its Speed. Its zero value is ready.
 type SpeedHistory struct {
+	// Jitter is how long healthy nodes have lately stalled. The caller keeps it up to date.
+	Jitter time.Duration
+
 	slow      bool
 	blamed    bool // it has led a shard that was in use, since it last became slow
 	probation time.Duration
@@ -104,6 +109,7 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 	if measured.Delay > limit*3/2 {
 		timeout = 0
 	}
+	timeout = max(timeout, jittersToBeSlow*h.Jitter)
 	h.slow = late && (h.slow || now.Sub(h.doubtedSince) > timeout)
 	if h.slow && !h.blamed && v.leadsInUse(self) > 0 {
 		if now.Sub(h.until) > longestProbation {

@@ -49,6 +49,8 @@ type Options struct {
 	Log         *slog.Logger
 	// OnLapse is called when Lapses has risen. It must not block, and may be nil.
 	OnLapse func()
+	// Jitter returns how long healthy nodes have lately stalled. It may be nil.
+	Jitter func() time.Duration
 }
 
 // Peers is what one node knows of all the others.
@@ -387,7 +389,7 @@ func (p *Peers) watch(ctx context.Context, url string) {
 		asked, lapses, ownClock := time.Now(), p.Lapses(), p.opts.Self.Clock.read()
 		wanted, giveUp := context.WithCancelCause(ctx)
 		hold := p.nextHold(last, giveUp)
-		call, cancel := context.WithTimeout(wanted, hold+timeout)
+		call, cancel := context.WithTimeout(wanted, hold+p.timeout())
 		query := fmt.Sprintf("?after=%d&roster=%d&since=%d&hold=%dms", last.Serial, roster, last.Roster, hold.Milliseconds())
 		err := p.opts.Self.Call(call, http.MethodGet, url+Path+query, &m)
 		cancel()

@@ -84,3 +84,11 @@ func (p *Peers) refreshOf(hosted map[ids.Shard]cluster.Replica) time.Duration {
 	defer p.mu.Unlock()
 	return min(max(refresh, time.Duration(len(p.peers))*perPeer), longestRefresh)
 }
+
+// timeout returns how late a reply may be. Both nodes may stall while it is on its way.
+func (p *Peers) timeout() time.Duration {
+	if p.opts.Jitter == nil {
+		return timeout
+	}
+	return timeout + 2*p.opts.Jitter()
+}
