@@ -45,7 +45,7 @@ func TestOverloadedCallsShareOneBudgetOfRetries(t *testing.T) {
 			write(t, filepath.Join(l.project, program.file), program.text)
 			began := time.Now()
 			run(t, l.project, []string{"TIDEMARK_NODE=" + node.URL}, l.program("crowd")...)
-			const calls, credit, earnedEachSecond = 50, 50, 5
+			const calls, credit, earnedEachSecond = 50, 12, 2
 			most := calls + credit + int64(earnedEachSecond*time.Since(began).Seconds())
 			if tries.Load() <= calls || tries.Load() > most {
 				t.Errorf("%d calls took %d tries, want at most %d", calls, tries.Load(), most)
