@@ -52,6 +52,7 @@ type consensus struct {
 	// next heartbeat will carry anyway.
 	quiet      bool
 	hadQuorum  time.Time
+	spare      spare
 	stood      *candidacy      // its last request for pre-votes
 	handover   *handover       // or nil
 	rebuilding map[uint64]bool // the followers to which rows are being sent
@@ -241,6 +242,7 @@ func (r *replica) save(m *pb.Message, votes []*pb.Message) {
 	}
 	if m.Commit != nil {
 		r.commit = m.GetCommit()
+		r.noteCommit()
 		r.updateMembers()
 	}
 }
@@ -275,6 +277,10 @@ func (r *replica) send(m *pb.Message) {
 	if r.quiet && m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 {
 		return
 	}
+	r.sendOrHold(m)
+}
+
+func (r *replica) sendNow(m *pb.Message) {
 	allowed := r.allow(m)
 	if !allowed {
 		return
@@ -303,6 +309,7 @@ func (r *replica) updateMembers() {
 		return
 	}
 	r.version = members.Version
+	r.useBothFollowers(time.Now())
 	change := func(kind pb.ConfChangeType, id uint64) {
 		r.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
 	}
@@ -427,6 +434,7 @@ func (r *replica) transfer(to uint64) {
 	r.drive(func() {
 		if leader, _ := r.follows(); leader == r.id && r.handover == nil {
 			r.stir()
+			r.useBothFollowers(time.Now())
 			r.handover = &handover{to: to, began: time.Now()}
 			r.node.TransferLeader(to)
 		}
@@ -477,6 +485,7 @@ func (r *replica) noteLeadership(now leadership) {
 	r.leader.Store(&now)
 	r.hadQuorum = time.Now()
 	r.handover = nil
+	r.spare = spare{late: r.spare.late}
 	r.proposals = nil // their callers are about to be told that the term is over
 	if now.id != 0 {
 		r.changes.note(time.Now(), now.term)

@@ -55,6 +55,7 @@ func (r *replica) allow(m *pb.Message) bool {
 			p.answered.Store(&now)
 			p.acked.Store(m.GetIndex())
 			p.acks.Done(m.GetIndex(), now)
+			r.noteAck(m.GetFrom(), m.GetIndex())
 		}
 	case pb.MsgHeartbeatResp:
 		return false // the next heartbeat says the same

@@ -219,6 +219,7 @@ func (r *replica) addHeartbeat(b *beat, p heartbeat) {
 
 func (r *replica) beatAsLeader(b *beat, term uint64) {
 	r.detector.leads(b.now, term)
+	r.tendSpare(b.now)
 	if b.late {
 		// The answers may be waiting to be read. Only the pause is forgiven, or a leader that is both
 		// starved and cut off would never step down.
@@ -302,6 +303,9 @@ func (r *replica) receiveHeartbeat(p heartbeat, from *pulse) {
 // resend has Raft try again with a follower that is reachable and lacks entries, in case a message
 // was lost.
 func (r *replica) resend(follower uint64) {
+	if r.spare.held.GetTo() == follower {
+		return
+	}
 	last, _ := r.log.LastIndex() // it cannot fail
 	lacks := false
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
