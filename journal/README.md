@@ -117,6 +117,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Many calls on one connection](trunk.md)
 - [A few connections for each host](connections.md)
 - [Probes and heartbeats](chatter.md)
+- [Lateness must make no work](lateness.md)
 - [Relays, direct connections or cells](cells.md)
 - [Lending a hot snapshot](hot-snapshots.md)
 - [Moving a leader only when that pays](moving-leaders.md)

@@ -613,3 +613,9 @@ A head is now continued by [increments](increments.md), so a test that puts back
 | Test | What became of it |
 |---|---|
 | `TestAFoldedGenerationThatComesBackHidesNothing` | It saves its generation by hard links, and now makes those after the overlay is opened. A generation with links at the open counts as [shared](forks-on-the-host.md), and is not folded. Its checks are the same. |
+## One budget of retries
+
+| Test | Why it changed |
+|---|---|
+| `TestRefusedPinsHoldUpNoRelease`, `TestCallsThatMeetOverloadAreNotPassedByNewerOnes`, `TestOverloadHoldsUpNoHeartbeatOrFence` | Each waited for three tries of every call before it began, which [the budget](lateness.md) no longer allows. They now wait until the lane is full and has retried for some seconds. What they assert is the same. |
+| `TestAHostSeldomProbesAClusterThatStaysSlow`, `TestOverloadedCallsShareOneBudgetOfRetries` | Their limits are lower. |

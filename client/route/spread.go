@@ -42,6 +42,7 @@ func (r *Router) chooseShard(shards []uint32) (_ uint32, found bool) {
 	for _, shard := range shards {
 		switch leader := r.leaders[int(shard)]; {
 		case leader != nil && leader.down:
+			r.probeIfDown(leader, time.Now()) // No call would find that it is back.
 		case leader != nil && leader.preferred:
 			direct = append(direct, shard)
 		default:

@@ -26,6 +26,7 @@ const Path = "/cluster/report"
 
 const (
 	timeout      = 1500 * time.Millisecond // a node whose reply is this late counts as silent
+	ownPause     = 100 * time.Millisecond  // a timer that is this late shows that this node has stood still
 	minInterval  = 20 * time.Millisecond   // the pause between two requests, so that changes are batched
 	pausePerPeer = 2 * time.Millisecond    // the pause after a change, for each node in the cluster
 	maxInterval  = 200 * time.Millisecond  // the longest pause after failed requests
@@ -379,6 +380,7 @@ func (m message) allLists(last map[ids.Shard]cluster.Members) map[ids.Shard]clus
 
 func (p *Peers) watch(ctx context.Context, url string) {
 	var last message
+	var excused bool
 	for pause := minInterval; ; {
 		// Two nodes that have forgotten each other meet again through a third one's roster.
 		roster := last.Roster
@@ -392,8 +394,11 @@ func (p *Peers) watch(ctx context.Context, url string) {
 		call, cancel := context.WithTimeout(wanted, hold+p.timeout())
 		query := fmt.Sprintf("?after=%d&roster=%d&since=%d&hold=%dms", last.Serial, roster, last.Roster, hold.Milliseconds())
 		err := p.opts.Self.Call(call, http.MethodGet, url+Path+query, &m)
+		deadline, _ := call.Deadline()
 		cancel()
 		giveUp(nil)
+		// The answer may have come while this node stood still. That excuse holds once, or a starved node would miss nobody.
+		excused = err != nil && !excused && time.Since(deadline) > ownPause
 		if err == nil && m.URL != url {
 			err = fmt.Errorf("it calls itself %s", m.URL)
 		}
@@ -410,7 +415,7 @@ func (p *Peers) watch(ctx context.Context, url string) {
 			}
 			last = m
 			pause = p.pauseAfter(news)
-		case errors.Is(context.Cause(wanted), errNeededSooner):
+		case excused, errors.Is(context.Cause(wanted), errNeededSooner):
 			continue
 		case p.missed(url, err):
 			p.hint()
