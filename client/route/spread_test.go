@@ -1,6 +1,8 @@
 package route
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ func TestAHostPutsNewLayersOnTheNodesThatItCallsDirectly(t *testing.T) {
 	var all []uint32
 	for shard, n := range r.nodes {
 		r.leaders[shard] = n
+		n.probing = true // so that no probe is really sent
 		all = append(all, uint32(shard))
 	}
 	chosen := func() (shards []uint32) {
@@ -50,5 +53,22 @@ func TestAHostSeldomAsksWhileItsPublishesSucceed(t *testing.T) {
 	}
 	if asks != 10 {
 		t.Errorf("it has asked %d times", asks)
+	}
+}
+
+func TestALeaderThatIsPassedOverIsProbed(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	r := routerOf(1)
+	r.life = t.Context()
+	leader := r.node(server.URL)
+	leader.down = true
+	r.leaders = map[int]*node{0: leader}
+	_, found := r.chooseShard([]uint32{0})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	defer leader.disconnect()
+	if found || leader.probed.IsZero() {
+		t.Errorf("it was chosen: %v; probed at %v", found, leader.probed)
 	}
 }
