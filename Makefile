@@ -231,6 +231,10 @@ minio: $(if $(MINIO),,$(call stamp,$(MINIO_SERVER))) ## Run the store's conforma
 tenants-pace: system-packages ## Measure retention on both engines, and usage with 180 shards and 20,000 namespaces
 	go test -tags large -count=1 -timeout 30m -v -run 'RetentionPace|ManyTenants' ./test
 
+.PHONY: mirror
+mirror: ## Measure a mirror 80 ms away: its lag, its bytes, its first copy and its promotion
+	go test -tags large -count=1 -timeout 30m -v -run MeasureAMirror ./test
+
 large-layer: ## Push, restore and squash 6 GiB in under 512 MiB of memory (needs 20 GiB in TMPDIR)
 	go test -tags large -count=1 -timeout 30m -v -run SixGiB ./test
 

@@ -1,7 +1,9 @@
 package test
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +27,8 @@ type mirrored struct {
 	settings   config.Mirror
 	file       string
 	credential string
+	// promotion has the lines that promote has printed, each after its time.
+	promotion []string
 }
 
 const mirrorPrefix = "mirror"
@@ -142,8 +146,8 @@ func (m *mirrored) destroyFirstSite() {
 func (m *mirrored) promote(flags ...string) (*world, time.Time) {
 	m.Helper()
 	args := append([]string{"mirror", "promote", "--yes", "--config", m.second.Nodes()[0].Config}, flags...)
-	cmd := exec.CommandContext(m.within(2*timeout), localtest.BinaryFor(m, args), args...)
-	said := &awaitedText{text: "start the new nodes", seen: make(chan struct{})}
+	cmd := exec.CommandContext(m.ctx, localtest.BinaryFor(m, args), args...)
+	said := &awaitedText{text: "start the new nodes", seen: make(chan struct{}), began: time.Now()}
 	cmd.Stdout, cmd.Stderr = said, said
 	m.check(cmd.Start())
 	ended := make(chan error, 1)
@@ -159,6 +163,7 @@ func (m *mirrored) promote(flags ...string) (*world, time.Time) {
 	if err := <-ended; err != nil {
 		m.Fatalf("promote: %v\n%s", err, &said.all)
 	}
+	m.promotion = said.timed
 	_, after, _ := strings.Cut(said.all.String(), "the repository went back to ")
 	at, err := time.Parse(time.RFC3339, strings.Fields(after)[0])
 	m.check(err)
@@ -178,11 +183,16 @@ type awaitedText struct {
 	text string
 	seen chan struct{}
 	all  strings.Builder
+
+	began time.Time
+	timed []string
 }
 
 func (a *awaitedText) Write(p []byte) (int, error) {
 	before := strings.Contains(a.all.String(), a.text)
 	a.all.Write(p)
+	line, _, _ := bytes.Cut(p, []byte("\n"))
+	a.timed = append(a.timed, fmt.Sprintf("%5.1f %.40s", time.Since(a.began).Seconds(), line))
 	if !before && strings.Contains(a.all.String(), a.text) {
 		close(a.seen)
 	}

@@ -1,0 +1,278 @@
+//go:build large
+
+package test
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"io"
+	mathrand "math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/store/s3"
+	"github.com/tidemark/tidemark/lab/latency"
+	"github.com/tidemark/tidemark/lab/storetap"
+)
+
+// These measure a mirror, and assert no speed. `make mirror` runs them.
+
+var (
+	mirrorRate   = flag.Int("mirror-rate", 350, "checkpoints a second")
+	mirrorPhase  = flag.Duration("mirror-phase", 30*time.Second, "how long each phase of the load lasts")
+	mirrorLayers = flag.Int("mirror-layers", 2_000_000, "how many layers a promoted catalog has")
+)
+
+// A farLink delays each request by a round trip, and shares a bandwidth among those to the mirror.
+type farLink struct {
+	bytesPerSecond float64 // 0 for no limit
+	sent           atomic.Int64
+
+	mu   sync.Mutex
+	free time.Time
+}
+
+const farRoundTrip = 80 * time.Millisecond
+
+func (l *farLink) tap(t *testing.T) *storetap.Tap {
+	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+		time.Sleep(farRoundTrip)
+		req.Body = farBody{req.Body, l}
+		store.ServeHTTP(reply, req)
+	}}
+	t.Cleanup(tap.Close)
+	return tap
+}
+
+type farBody struct {
+	io.ReadCloser
+	link *farLink
+}
+
+func (b farBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	l := b.link
+	l.sent.Add(int64(n))
+	if l.bytesPerSecond == 0 {
+		return n, err
+	}
+	l.mu.Lock()
+	if now := time.Now(); l.free.Before(now) {
+		l.free = now
+	}
+	l.free = l.free.Add(time.Duration(float64(n) / l.bytesPerSecond * float64(time.Second)))
+	due := l.free
+	l.mu.Unlock()
+	time.Sleep(time.Until(due))
+	return n, err
+}
+
+// withFarMirror puts both sites' stores a round trip away from the mirror's process, which is worse than either site would be.
+func withFarMirror(w *world, link *farLink, nodes int) *mirrored {
+	w.ctx = w.Context()
+	m := withMirror(w, local.Options{Nodes: nodes}, 0)
+	m.settings.Every = config.DefaultMirror().Every
+	m.settings.From[0].URL = startTap(w, new(farLink).tap(w.T), m.settings.From[0].URL)
+	m.settings.To[0].URL = startTap(w, link.tap(w.T), m.settings.To[0].URL)
+	w.check(m.settings.Save(m.file))
+	return m
+}
+
+func randomLayer(size int) client.Source {
+	data := make([]byte, size)
+	rand.Read(data)
+	return client.Bytes("disk", data)
+}
+
+// A steadyLoad has chains that each keep their last snapshot. Some are far busier than the rest.
+type steadyLoad struct {
+	*world
+	chains [2000]struct {
+		sync.Mutex
+		last  *api.Snapshot
+		depth int
+	}
+	stored atomic.Int64
+}
+
+func (l *steadyLoad) checkpoint() error {
+	n := int(float64(len(l.chains)) * mathrand.Float64() * mathrand.Float64())
+	for !l.chains[n].TryLock() {
+		n = (n + 1) % len(l.chains)
+	}
+	chain := &l.chains[n]
+	defer chain.Unlock()
+	parent, size := chain.last.GetHead(), 4096<<mathrand.N(7)
+	if chain.depth++; chain.depth%10 == 0 {
+		parent = ""
+	}
+	draft, err := l.host.AddLayers(l.ctx, parent, randomLayer(size))
+	if err != nil {
+		return err
+	}
+	snapshot, err := draft.Publish(l.ctx, fmt.Sprint("team-", n%20), nil)
+	if err = cmp.Or(err, draft.Release(l.ctx)); err != nil {
+		return err
+	}
+	l.stored.Add(int64(size))
+	if chain.last != nil {
+		err = l.sdk.DeleteSnapshot(l.ctx, chain.last.Id)
+	}
+	chain.last = snapshot
+	return err
+}
+
+func (l *steadyLoad) phase() *latency.Recorder {
+	var times latency.Recorder
+	latency.OpenLoop(*mirrorRate*int(mirrorPhase.Seconds()), *mirrorPhase, func(_ int, due time.Time) { times.Record(due, l.checkpoint()) })
+	l.check(times.Err)
+	return &times
+}
+
+func TestMeasureAMirrorUnderLoad(t *testing.T) {
+	w := startFirstSite(t, local.Options{Nodes: 3, Shards: 4})
+	link := &farLink{}
+	m, load := withFarMirror(w, link, 1), &steadyLoad{world: w}
+	showAlone := func() {
+		times := load.phase().Times
+		t.Logf("with no mirror: a checkpoint takes %.1f ms, and %.1f ms at p99", times.Millis(0.5), times.Millis(0.99))
+	}
+	showAlone()
+	process := m.startMirror()
+	m.awaitWhole()
+	sent, stored := link.sent.Load(), load.stored.Load()
+	var lags latency.Histogram
+	var sampler sync.WaitGroup
+	sampling, stop := context.WithCancel(w.ctx)
+	sampler.Go(func() {
+		for ; sampling.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			lags.Record(time.Since(time.UnixMilli(m.mirrorStatus().WholeUnixMs)))
+		}
+	})
+	times := load.phase().Times
+	stop()
+	sampler.Wait()
+	m.awaitWhole()
+	t.Logf("with a mirror:  a checkpoint takes %.1f ms, and %.1f ms at p99", times.Millis(0.5), times.Millis(0.99))
+	t.Logf("its lag is %.1f s, and %.1f s at p99; it sends %.3f times the bytes of the new layers",
+		lags.Millis(0.5)/1000, lags.Millis(0.99)/1000, float64(link.sent.Load()-sent)/float64(load.stored.Load()-stored))
+	m.onSecondSite(0, "drill")
+	process.end(syscall.SIGTERM)
+	w.cli(0, "mirror", "forget", m.settings.To[0].Place())
+	showAlone()
+}
+
+// The copy runs from the process's start until the mirror has its first whole time.
+func TestMeasureAMirrorsFirstCopy(t *testing.T) {
+	w := startFirstSite(t, local.Options{Nodes: 1, Shards: 4})
+	m := withFarMirror(w, &farLink{bytesPerSecond: 50e6}, 1)
+	var saving errgroup.Group
+	saving.SetLimit(8)
+	for n := range 1200 {
+		saving.Go(func() error {
+			size := 4096 << (n % 11)
+			if n%300 == 0 {
+				size = 100 << 20
+			}
+			draft, err := w.host.AddLayers(w.ctx, "", randomLayer(size))
+			if err == nil {
+				_, err = draft.Publish(w.ctx, "team", nil)
+			}
+			return err
+		})
+	}
+	w.check(saving.Wait())
+	plain, bytes := m.copyPlainly()
+	began := time.Now()
+	m.startMirror()
+	eventually(w, "the mirror is whole", func() bool { return m.mirrorStatus().WholeUnixMs != 0 })
+	took := time.Since(began)
+	t.Logf("%d MB: a plain copy takes %.1f s, and the mirror %.1f s, which is %.0f%% of its speed", bytes/1e6, plain.Seconds(), took.Seconds(), 100*plain.Seconds()/took.Seconds())
+}
+
+// copyPlainly lists the layers' objects, and streams as many at once as the mirror does.
+func (m *mirrored) copyPlainly() (_ time.Duration, bytes int64) {
+	elsewhere := m.settings.To[0]
+	elsewhere.Prefix = "plain"
+	buckets, err := s3.OpenAll([]config.Store{m.settings.From[0], elsewhere, m.cluster.Buckets()[0]})
+	m.check(err)
+	objects, err := s3.ObjectsUnder(m.ctx, buckets[2], s3.LayersPrefix)
+	m.check(err)
+	sums := make([][sha256.Size]byte, len(objects)) // A plain copy would need none, so they cost it no time.
+	for i, o := range objects {
+		head, err := buckets[2].Head(m.ctx, s3.LayersPrefix+o.Key)
+		m.check(err)
+		sums[i], bytes = head.SHA256, bytes+o.Size
+	}
+	began := time.Now()
+	_, err = s3.ObjectsUnder(m.ctx, buckets[0], s3.LayersPrefix)
+	m.check(err)
+	var copying errgroup.Group
+	copying.SetLimit(m.settings.Parallel)
+	for i, o := range objects {
+		copying.Go(func() error {
+			body, err := buckets[0].Open(m.ctx, s3.LayersPrefix+o.Key)
+			if err != nil {
+				return err
+			}
+			defer body.Close()
+			return s3.Upload(m.ctx, buckets[1], s3.LayersPrefix+o.Key, o.Size, sums[i], body)
+		})
+	}
+	m.check(copying.Wait())
+	return time.Since(began), bytes
+}
+
+// The layers are rows with no objects, which a promotion does not look for. Every second one has a snapshot.
+func TestMeasureAMirrorsPromotion(t *testing.T) {
+	const shards, batch = 4, 1000
+	w := startFirstSite(t, local.Options{Nodes: 1, Shards: shards, Configure: func(_ int, c *config.Node) { c.Testing.Filler = true }})
+	w.ctx = t.Context()
+	m := withMirror(w, local.Options{Nodes: 3}, 0)
+	began := time.Now()
+	var filling errgroup.Group
+	filling.SetLimit(4 * shards)
+	for n := range *mirrorLayers / batch {
+		filling.Go(func() error {
+			req := &api.LoadFillerRequest{Token: token(), Shard: uint32(n % shards)}
+			for i := range batch {
+				sum := make([]byte, sha256.Size)
+				rand.Read(sum)
+				req.Layers = append(req.Layers, &api.Filler{Back: uint32(min(i%10, 1)), Size: 1 << 20, Sha256: sum, Publish: i%2 == 1})
+			}
+			return failure(w.sdk.Raw().LoadFiller(w.ctx, req))
+		})
+	}
+	w.check(filling.Wait())
+	kept := w.publish("", 1)
+	w.cli(0, "sandbox", "create", w.namespace()+"/box", kept.Id)
+	filled := time.Now()
+	m.startMirror()
+	for m.mirrorStatus().WholeUnixMs == 0 {
+		time.Sleep(100 * time.Millisecond)
+	}
+	t.Logf("filling took %.0f s, and the mirror's first copy of the rows %.0f s", filled.Sub(began).Seconds(), time.Since(filled).Seconds())
+	m.destroyFirstSite()
+
+	began = time.Now()
+	second, _ := m.promote()
+	hold, err := second.host.OpenSandbox(second.ctx, w.namespace()+"/box", 0)
+	w.check(err)
+	w.check(cmp.Or(readAll(second.ctx, hold), hold.Release(second.ctx)))
+	t.Logf("%d layers: a sandbox is open and read %.1f s after the command\n%s", *mirrorLayers, time.Since(began).Seconds(), strings.Join(m.promotion, "\n"))
+}
