@@ -29,6 +29,13 @@ demo: build ## Start a cluster, run the main job where one can watch it, and cle
 demo-vm: build system-packages .tools/vm/disk ## Checkpoint a real VM, fork it, and resume it on a cold host (needs root, /dev/fuse, and Debian on x86-64)
 	go run ./examples/vm
 
+.PHONY: demo-rollout test-rollout
+demo-rollout: build guest ## Search over forks of a real guest on three agents, from Python (needs what demo-vm needs)
+	PYTHONPATH=sdk/python/src examples/rollout/fleet.sh $(PYTHON) -B examples/rollout/rollout.py
+
+test-rollout: build guest sdk ## Run examples/rollout in Python and in TypeScript, and check what it leaves
+	go test -count=1 -timeout 20m -run RolloutsRunAsWritten ./test/sdk -vm
+
 .PHONY: test-demo-vm
 test-demo-vm: system-packages .tools/vm/disk ## Show that the checks of demo-vm and bench-vm can fail (needs what demo-vm needs)
 	go test -tags large -count=1 -v ./examples/vm

@@ -2,14 +2,11 @@ package client
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptrace"
 
 	"github.com/tidemark/tidemark/client/route"
-	"github.com/tidemark/tidemark/internal/base/textfile"
 	"github.com/tidemark/tidemark/internal/security/apikey"
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
@@ -48,14 +45,9 @@ func (cfg Config) tls() (*tls.Config, error) {
 	if cfg.Authority == "" {
 		return nil, nil
 	}
-	text, err := textfile.Read(cfg.Authority)
+	roots, err := certs.ReadAuthority(cfg.Authority)
 	if err != nil {
-		return nil, fmt.Errorf("authority: %w", err)
-	}
-	roots := x509.NewCertPool()
-	found := roots.AppendCertsFromPEM(text)
-	if !found {
-		return nil, fmt.Errorf("authority: %s has no certificate; give the %s that `tidemark certs init` made", cfg.Authority, certs.PublicFile)
+		return nil, err
 	}
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots}, nil
 }

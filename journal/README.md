@@ -40,6 +40,8 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [What a scheduler needs](a-schedulers-calls.md)
 - [The agent's receipts](receipts.md)
 - [The VM's record](the-vms-record.md)
+- [The agent starts VMs](starting-vms.md)
+- [Calling an agent from another machine](remote-agents.md)
 - [Flushed writes](flushed-writes.md)
 - [A snapshot's age, and what a squash owes to a deletion](snapshot-ages.md)
 - [Only a descendant displaces](descent.md): marks replace the inference of which snapshot is newer.

@@ -192,6 +192,7 @@ var mayCall = map[protoreflect.Name]string{
 	"ConfirmGroup":   "admin host other-host user other-user",
 
 	"GetCaller": "admin host other-host user other-user",
+	"CheckPass": "admin host other-host",
 
 	"ListNamespaces":   "admin user other-user",
 	"GetNamespace":     "admin user",
@@ -289,7 +290,7 @@ func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
 	service := method.Parent()
 	key := method.Parent().Name()
 	request := map[string]any{}
-	if key == "RepositoryService" || key == "TenantService" || key == "SandboxService" || method.Name() == "GetCaller" {
+	if key == "RepositoryService" || key == "TenantService" || key == "SandboxService" || method.Name() == "GetCaller" || method.Name() == "CheckPass" {
 		key = method.Name()
 		c.furnish()
 		for name, value := range c.fields {

@@ -1,4 +1,4 @@
-// Package agentclient calls a host's agent on its Unix socket.
+// Package agentclient calls a host's agent on its Unix socket, or over TLS.
 //
 // A call is repeated while the agent is restarting, until its context ends. It is
 // for the volume that had the name when it began, and never reaches a later one. A
@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
@@ -42,6 +43,7 @@ const (
 type Client struct {
 	api.AgentServiceClient
 	http *http.Client
+	host string
 }
 
 // New returns a client of the agent at path, which is its socket or its state
@@ -55,14 +57,25 @@ func New(path string) *Client {
 		}
 		return new(net.Dialer).DialContext(ctx, "unix", socket)
 	}
-	client := &http.Client{Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 32}}
-	retries := connect.WithInterceptors(connect.UnaryInterceptorFunc(retrying))
-	return &Client{AgentServiceClient: api.NewAgentServiceClient(statingProtocol{client}, "http://agent", retries), http: client}
+	return newClient("http://agent", "", &http.Transport{DialContext: dial})
 }
 
-type statingProtocol struct{ http *http.Client }
+func newClient(url, authorization string, transport *http.Transport) *Client {
+	transport.MaxIdleConnsPerHost = 32
+	client := &http.Client{Transport: transport}
+	retries := connect.WithInterceptors(connect.UnaryInterceptorFunc(retrying))
+	return &Client{AgentServiceClient: api.NewAgentServiceClient(withHeaders{client, authorization}, url, retries), http: client}
+}
 
-func (s statingProtocol) Do(req *http.Request) (*http.Response, error) {
+type withHeaders struct {
+	http          *http.Client
+	authorization string
+}
+
+func (s withHeaders) Do(req *http.Request) (*http.Response, error) {
+	if s.authorization != "" {
+		req.Header.Set("Authorization", s.authorization)
+	}
 	api.StateProtocol(req.Header)
 	return s.http.Do(req)
 }
@@ -180,6 +193,12 @@ func retrying(call connect.UnaryFunc) connect.UnaryFunc {
 			}
 			if connect.CodeOf(err) == connect.CodeUnimplemented {
 				return nil, fmt.Errorf("the agent is too old for this call, so upgrade it: %w", err)
+			}
+			if untrusted, is := errors.AsType[*tls.CertificateVerificationError](err); is {
+				return nil, fmt.Errorf("%w; give the cluster's authority.crt, and the host's name as in https://NAME@ADDRESS:PORT", untrusted)
+			}
+			if _, isPlain := errors.AsType[tls.RecordHeaderError](err); isPlain || errors.Is(err, http.ErrSchemeMismatch) {
+				return nil, fmt.Errorf("%w; give the address of the agent's --listen", err)
 			}
 			if errors.Is(err, os.ErrPermission) {
 				return nil, fmt.Errorf("%w: %w", api.PermissionDenied, err)

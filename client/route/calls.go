@@ -64,6 +64,13 @@ func (r *Router) GetCaller(ctx context.Context, req *api.GetCallerRequest) (*api
 	}, req)
 }
 
+// CheckPass tells a host who has called its agent.
+func (r *Router) CheckPass(ctx context.Context, req *api.CheckPassRequest) (*api.CheckPassResponse, error) {
+	return call(ctx, r, anyShard, func(c *mux.Client, ctx context.Context, req *api.CheckPassRequest) (*api.CheckPassResponse, error) {
+		return c.Access().CheckPass(ctx, req)
+	}, req)
+}
+
 func (r *Router) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
 	return call(ctx, r, firstShard, (*mux.Client).ListHolders, req)
 }

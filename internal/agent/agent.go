@@ -26,6 +26,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/life"
 	"github.com/tidemark/tidemark/internal/agent/peers"
+	"github.com/tidemark/tidemark/internal/agent/remote"
 	"github.com/tidemark/tidemark/internal/agent/resume"
 	"github.com/tidemark/tidemark/internal/agent/supervisor"
 	"github.com/tidemark/tidemark/internal/agent/vm"
@@ -99,6 +100,17 @@ type Options struct {
 	// know at which address the other hosts may reach it. Set it wherever they can. See journal/fetching-from-peers.md.
 	Peers peers.Options
 
+	// MachinesFile lists the VMs that the agent may start. With none, it starts no VM.
+	//
+	// A scheduler then needs no daemon of its own on the host. It is off because only the operator knows
+	// the host's VMMs and kernels. Set it wherever the agent runs outside a container. See journal/starting-vms.md.
+	MachinesFile string
+	// Remote says where the agent also serves callers on other machines. With no address, it serves none.
+	//
+	// One scheduler can then drive a fleet. It is off because it opens a port of a daemon that runs as root.
+	// Set it if a scheduler on another machine needs it. See journal/remote-agents.md.
+	Remote remote.Options
+
 	Client *client.Client
 	Log    *slog.Logger
 }
@@ -106,6 +118,7 @@ type Options struct {
 // An agent is the state of one server.
 type agent struct {
 	Options
+	*starter
 	vms       *vm.Records
 	began     time.Time // after the last server has ended, and before this one takes a call
 	health    health.Registry
@@ -184,6 +197,7 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 		return err
 	}
 	a := &agent{Options: o, began: time.Now(), captures: vmm.NewAllowance(captureBytes), ready: make(chan struct{})}
+	a.starter = newStarter(a)
 	a.cores = resume.NewIdleMeter()
 	a.peers = peers.New(o.Peers, o.Log)
 	a.importing = make(chan struct{}, importsAtOnce)
@@ -302,6 +316,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	if err != nil {
 		return err
 	}
+	a.starter.adopt()
 	a.resumeFirecrackers(background)
 	a.releaseAbandonedVMs(background)
 	go a.fs.ReleaseForgotten(ctx)

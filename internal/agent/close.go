@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/remote"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/clock"
 )
@@ -30,7 +31,7 @@ func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*
 	if err != nil || reply.WasOpen {
 		return reply, err
 	}
-	if req.Id == 0 {
+	if req.Id == 0 || remote.IsCalling(ctx) { // A remote caller owns only names.
 		return reply, nil
 	}
 	// A power cut may have taken the volume's record, and so its name.
@@ -114,6 +115,9 @@ func (a *agent) describeUsers(v *volume.Volume) string {
 	if use := a.fs.DescribeUse(v); use != "" {
 		return use
 	}
+	if a.machineOf(v) != "" {
+		return "the VMM that the agent has started is running"
+	}
 	if a.isQEMURunning(v) {
 		return "its QEMU is running"
 	}
@@ -138,6 +142,9 @@ func (a *agent) collectMappedStores(ctx context.Context, volumes ...*volume.Volu
 func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 	ctx, cancel := context.WithTimeout(ctx, releaseGrace)
 	defer cancel()
+	if err := a.starter.end(v); err != nil {
+		return err
+	}
 	a.prefetcher.Forget(v)
 	if chain := v.Chain(); chain != nil {
 		a.peers.Join(chain.Source) // the sandbox's next host can then get the layers that were made here
@@ -163,11 +170,11 @@ func (a *agent) removeLeftovers() {
 	for _, v := range a.manager.Volumes() {
 		isOpen[fmt.Sprint(v.ID())] = true
 	}
-	for _, dir := range []string{a.schedulesDir(), a.vms.Dir} {
+	for _, dir := range []string{a.schedulesDir(), a.vms.Dir, a.processes.Dir} {
 		entries, _ := os.ReadDir(dir)
 		for _, entry := range entries {
 			if !isOpen[entry.Name()] {
-				_ = os.Remove(filepath.Join(dir, entry.Name())) // the next server tries again
+				_ = os.RemoveAll(filepath.Join(dir, entry.Name())) // the next server tries again
 			}
 		}
 	}

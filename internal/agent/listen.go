@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
+	"github.com/tidemark/tidemark/internal/agent/remote"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/strictjson"
 	"github.com/tidemark/tidemark/internal/base/waits"
@@ -41,21 +43,35 @@ func (a *agent) listen() (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	mux := http.NewServeMux()
-	mux.Handle(api.NewAgentServiceHandler(a,
-		connect.WithCodec(strictjson.Codec(strictjson.Plain)), connect.WithCodec(strictjson.Codec(strictjson.UTF8)),
-		connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(withReasons))))
+	mux := a.calls(connect.UnaryInterceptorFunc(withReasons))
 	mux.Handle("GET /metrics", a.metricsHandler())
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	server := &http.Server{Handler: api.RequireProtocol(mux), ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // it ends only when stop is called
+	stopRemote := remote.Server{
+		Options: a.Remote, Check: a.Client.Raw().CheckPass, Health: &a.health, Log: a.Log,
+		Handler: func(rules connect.Interceptor) http.Handler {
+			return api.RequireProtocol(a.calls(connect.UnaryInterceptorFunc(withReasons), rules))
+		},
+	}.Start()
 	return func() {
 		ctx, cancel := context.WithTimeout(context.Background(), callGrace)
 		defer cancel()
+		var stopping sync.WaitGroup
+		defer stopping.Wait()
+		stopping.Go(func() { stopRemote(ctx) })
 		_ = server.Shutdown(ctx) // the exit of the process ends what is left
 	}, nil
+}
+
+// calls returns a router that has the API, and nothing else yet.
+func (a *agent) calls(interceptors ...connect.Interceptor) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle(api.NewAgentServiceHandler(a,
+		connect.WithCodec(strictjson.Codec(strictjson.Plain)), connect.WithCodec(strictjson.Codec(strictjson.UTF8)),
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(interceptors...)))
+	return mux
 }
 
 // withReasons gives each error the same api.Reason that a node would give it.

@@ -169,8 +169,11 @@ func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.Ope
 
 // captureUnnamed takes the checkpoint for a request that does not name a VMM.
 func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (captured, error) {
-	if socket := a.vms.Of(v).VMM.Socket.QMP; socket != "" {
-		return a.captureQEMU(ctx, v, socket, req.Last)
+	switch socket := a.vms.Of(v).DefaultSocket(); {
+	case socket.QMP != "":
+		return a.captureQEMU(ctx, v, socket.QMP, req.Last)
+	case socket.Firecracker != "":
+		return a.captureFirecracker(ctx, v, &api.Firecracker{Socket: socket.Firecracker}, req.Last)
 	}
 	if v.File(vmm.DescriptionFile) != nil {
 		return captured{}, api.Errorf(api.InvalidArgument,

@@ -81,7 +81,7 @@ func (a *agent) rollBack(ctx context.Context, req *api.RollBackVolumeRequest) (*
 	if a.scheduleOf(old) != nil {
 		a.reportSchedule(v, a.adoptSchedule(v))
 	}
-	if err := a.forgetVolume(old); err != nil {
+	if err := errors.Join(a.starter.end(old), a.forgetVolume(old)); err != nil {
 		a.Log.Warn("some notes from before a rollback stay until the agent restarts", "volume", v.Name(), "error", err)
 	}
 	return v, nil

@@ -45,7 +45,7 @@ type vmControl interface {
 // socketOf returns the socket of the VMM that a checkpoint would capture.
 func (a *agent) socketOf(v *volume.Volume, req *api.CheckpointVolumeRequest) vm.Socket {
 	if req.Vmm == nil {
-		return vm.Socket{QMP: a.vms.Of(v).VMM.Socket.QMP}
+		return a.vms.Of(v).DefaultSocket()
 	}
 	return vm.Socket{Firecracker: req.GetFirecracker().GetSocket(), QMP: req.GetQemu().GetSocket()}
 }

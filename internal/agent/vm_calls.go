@@ -69,7 +69,7 @@ func (a *agent) unpause(ctx context.Context, v *volume.Volume, control vmControl
 	if err := control.Resume(ctx, pid, func() {}); err != nil {
 		return fmt.Errorf("the VM may still be paused: %w", err)
 	}
-	return a.vms.Update(v, func(r *vm.Record) { *r = vm.Record{VMM: r.VMM} })
+	return a.vms.Update(v, func(r *vm.Record) { *r = vm.Record{VMM: r.VMM, Started: r.Started} })
 }
 
 // lockVM finds a volume, and waits for any capture of it.

@@ -341,6 +341,7 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 		KeepsState:   v.KeepsState(),
 	}
 	described.SaveAs = status.SaveAs
+	described.Machine = a.machineOf(v)
 	described.WaitingCaptures = int32(status.WaitingCaptures)
 	described.CheckpointEveryMs = a.scheduleOf(v).GetEveryMs()
 	for _, file := range v.Files() {

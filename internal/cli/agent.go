@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/internal/agent"
+	"github.com/tidemark/tidemark/internal/agent/machine"
 	"github.com/tidemark/tidemark/internal/agent/supervisor"
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
@@ -64,6 +65,8 @@ func init() {
 	flags.StringVar(&f.Peers.Address, "peer-address", "", "fetch from other hosts too, and serve them at this `HOST:PORT`, which they must be able to reach")
 	flags.Var((*byteSize)(&f.Peers.Rate), "peer-rate", "the most that is sent to other hosts each second")
 	flags.StringVar(&f.Peers.Zone, "zone", "", "fetch first from the other hosts that give this `name`")
+	flags.StringVar(&f.MachinesFile, "machines", "", "a `file` that lists the VMs which the agent may start; see docs/how-to/machines.md")
+	flags.StringVar(&f.Remote.Address, "listen", "", "also serve callers with an API key, over TLS at this `HOST:PORT`; see docs/how-to/fleet.md")
 	flags.IntVar(&f.Nice, "nice", -10, "the nice `value` of the server, for which VMs wait; 0 leaves it as it is")
 	flags.StringVar(&f.Host, "host", "", "the `name` to register under (default: the credential's, or the hostname)")
 	flags.StringVar(&f.group, "group", "", "let this `group` enter the mount, and so use every volume")
@@ -88,7 +91,8 @@ func (f *agentFlags) run(cmd *cobra.Command, _ []string) error {
 	inherited, isServer := supervisor.Inherit()
 	err := f.complete()
 	if err == nil && !isServer {
-		err = agent.CheckHost(f.State)
+		_, err = machine.ReadList(f.MachinesFile)
+		err = errors.Join(err, agent.CheckHost(f.State))
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUsage, err)
@@ -126,7 +130,7 @@ func (f *agentFlags) complete() error {
 	if err != nil {
 		return err
 	}
-	if err := f.resolvePeers(); err != nil {
+	if err := errors.Join(f.resolvePeers(), f.resolveRemote()); err != nil {
 		return err
 	}
 	f.Client = f.cluster.Client
@@ -159,6 +163,26 @@ func (f *agentFlags) resolvePeers() (err error) {
 	}
 	f.Peers.Credential, err = certs.Load(cmp.Or(f.cluster.credentialFile, os.Getenv("TIDEMARK_CREDENTIAL")))
 	return err
+}
+
+func (f *agentFlags) resolveRemote() error {
+	if f.Remote.Address == "" {
+		return nil
+	}
+	if _, port, err := net.SplitHostPort(f.Remote.Address); err != nil || port == "" || port == "0" {
+		return errors.New("--listen: give an address and a port, such as 10.0.0.7:7402 or :7402")
+	}
+	if f.cluster.who == nil {
+		return errors.New("--listen needs a cluster with TLS, and this host's --credential; see docs/how-to/security.md")
+	}
+	credential, err := certs.Load(cmp.Or(f.cluster.credentialFile, os.Getenv("TIDEMARK_CREDENTIAL")))
+	if err == nil {
+		f.Remote.TLS, err = credential.AgentTLS()
+	}
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	return nil
 }
 
 func (f *agentFlags) resolvePaths() error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,7 @@ type localAgent struct {
 func callsAgent(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Context, a *localAgent, args []string) error) {
 	a := &localAgent{}
 	flags := cmd.Flags()
-	socket := flags.String("agent", "", "the agent's `socket`, or its state directory (default $TIDEMARK_AGENT)")
+	socket := flags.String("agent", "", "the agent's `socket`, its state directory, or the URL of its --listen (default $TIDEMARK_AGENT)")
 	flags.DurationVar(&timeout, "timeout", timeout, "how long to keep trying; 0 is until done")
 	flags.BoolVar(&a.json, "json", false, "print JSON, one object on each line")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -33,7 +34,11 @@ func callsAgent(cmd *cobra.Command, timeout time.Duration, run func(ctx context.
 		if path == "" {
 			return fmt.Errorf("%w: name the agent's socket with --agent or TIDEMARK_AGENT", ErrUsage)
 		}
-		a.Client = agentclient.New(path)
+		var err error
+		a.Client, err = agentAt(path)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrUsage, err)
+		}
 		defer a.Close()
 		a.open(cmd.OutOrStdout())
 		defer a.tellWaits()()
@@ -45,6 +50,17 @@ func callsAgent(cmd *cobra.Command, timeout time.Duration, run func(ctx context.
 		}
 		return errors.Join(run(ctx, a, args), a.table.Flush())
 	}
+}
+
+func agentAt(where string) (*agentclient.Client, error) {
+	if !strings.Contains(where, "://") {
+		return agentclient.New(where), nil
+	}
+	remote := agentclient.Remote{URL: where, APIKey: os.Getenv("TIDEMARK_API_KEY"), Authority: os.Getenv("TIDEMARK_AUTHORITY")}
+	if remote.APIKey == "" || remote.Authority == "" {
+		return nil, errors.New("set TIDEMARK_API_KEY and TIDEMARK_AUTHORITY to call a remote agent")
+	}
+	return agentclient.NewRemote(remote)
 }
 
 // addRepeatFlag gives cmd the flag --token, for a command that opens a volume.

@@ -46,6 +46,7 @@ memory file sets the size. docs/how-to/qemu.md is the guide.`,
 	// because the guest may then fail, perhaps hours later. Use it once you have tried that pair of releases or
 	// CPUs. See "What fits" in journal/qemu-checkpoints.md, which covers the check of the CPU.
 	cmd.Flags().BoolVar(&req.Force, "force", false, "resume the VM even if another release of QEMU, or another CPU, has saved it")
+	cmd.Flags().Uint64Var(&req.Id, "id", 0, "run only on the volume with this `ID`, and not on a later one of the same name")
 	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
 		program, err := exec.LookPath(args[1])
 		if err != nil {

@@ -15,7 +15,7 @@ import (
 // agentKinds are the kinds of problem that an agent can report. Any other counts as otherKind,
 // because a kind becomes the label of a metric, and a host may be newer than this node or hostile.
 var agentKinds = []string{
-	"agent_cache_unwritable", "agent_cannot_serve_peers", "agent_cannot_start", "agent_disk_low",
+	"agent_cache_unwritable", "agent_cannot_listen", "agent_cannot_serve_peers", "agent_cannot_start", "agent_disk_low",
 	"agent_earlier_life_unfenced", "agent_fuse_timeout", "agent_grant_lapsing", "agent_volume_failed",
 	"agent_indexes_full", "agent_writes_unchecked", "agent_volume_at_risk", "agent_store_failing",
 }

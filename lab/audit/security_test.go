@@ -289,6 +289,7 @@ func (a *audit) tryOtherDoors(callers map[string]*http.Client) {
 	doors["POST /tidemark.v1.TenantService/SetExpiry"] = "a user, an admin"
 	doors["POST /tidemark.v1.TenantService/BeginChange"] = "a user, an admin"
 	doors["POST /tidemark.v1.AccessService/GetCaller"] = bearers
+	doors["POST /tidemark.v1.AccessService/CheckPass"] = "a host, an admin"
 	// trySandboxes has the rows for these.
 	const sandboxes = "POST /tidemark.v1.SandboxService/"
 	doors[sandboxes+"CreateSandbox"] = bearers

@@ -1,6 +1,7 @@
 package firecracker
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -90,6 +91,10 @@ type AttachOptions struct {
 	Paused bool
 	// Load has more fields for Firecracker's request to load a snapshot.
 	Load map[string]any
+	// Config, if set, is the VM to boot if the volume has none. A saved VM may use only what it names on the host.
+	Config Config
+	// Patience is how long Firecracker may take to listen, if that is not startTimeout.
+	Patience time.Duration
 	// CheckFit returns an error unless that release of Firecracker may load the volume's VM.
 	CheckFit func(version string) error
 }
@@ -102,7 +107,7 @@ func (c Capturer) Attach(ctx context.Context, v *volume.Volume, o AttachOptions)
 		return nil, err
 	}
 	p := c.processAt(v, o.Socket)
-	pid, err := p.awaitPID(ctx)
+	pid, err := p.awaitPID(ctx, cmp.Or(o.Patience, startTimeout))
 	if err != nil {
 		return nil, fmt.Errorf("calling Firecracker: %w", err)
 	}
@@ -124,6 +129,9 @@ func (c Capturer) Attach(ctx context.Context, v *volume.Volume, o AttachOptions)
 		return nil, err
 	}
 	resp := &api.AttachFirecrackerResponse{Loaded: a.Loads, Untracked: a.Untracked}
+	if !a.Loads && o.Config != nil && info.State == notStarted {
+		return resp, p.boot(ctx, v, o.Config)
+	}
 	if !a.Loads || a.IsLoaded {
 		return resp, nil
 	}
@@ -154,8 +162,8 @@ func loadRequest(v *volume.Volume, o AttachOptions) (map[string]any, error) {
 	return request, nil
 }
 
-func (p process) awaitPID(ctx context.Context) (int, error) {
-	waiting, cancel := context.WithTimeout(ctx, startTimeout)
+func (p process) awaitPID(ctx context.Context, patience time.Duration) (int, error) {
+	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
 		pid, err := p.pid(ctx)
@@ -227,6 +235,11 @@ func lendUserfaultfd(ctx context.Context, pid int, version string) (int, error) 
 // finishLoad notes where a VM's memory is, and only then lets it run, because a balloon could replace all of a region.
 func (c Capturer) finishLoad(ctx context.Context, v *volume.Volume, pid int, a *attachment, o AttachOptions) (err error) {
 	if a.Regions == nil { // They are noted only once the checks have passed.
+		if o.Config != nil {
+			if err := c.processAt(v, o.Socket).checkLoaded(ctx, o.Config); err != nil {
+				return err
+			}
+		}
 		// The state has the paths of the drives, and an absolute one leads to the volume in which the VM was saved.
 		if err := c.checkOwnership(ctx, v, c.processAt(v, o.Socket), pid); err != nil {
 			return fmt.Errorf("the VM stays paused: %w", err)

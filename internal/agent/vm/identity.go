@@ -119,5 +119,5 @@ func (r *Records) Attach(ctx context.Context, v *volume.Volume, socket Socket, d
 
 // Begin records the VMM that is about to run a volume's VM. What was known of an earlier one is forgotten.
 func (r *Records) Begin(v *volume.Volume, m VMM) error {
-	return r.Update(v, func(record *Record) { *record = Record{VMM: m, Suspending: record.Suspending} })
+	return r.Update(v, func(record *Record) { *record = Record{VMM: m, Suspending: record.Suspending, Started: record.Started} })
 }

@@ -39,9 +39,13 @@ type Record struct {
 	OwnerPaused bool
 	// Suspending is the VMM that a suspension has paused, and must let go on if it fails. It need not be attached.
 	Suspending VMM
+	// Started is the process that the agent has run itself. It becomes the VMM once it has been prepared or attached.
+	Started Started
 }
 
-func (r Record) namesAVMM() bool { return r.VMM != VMM{} || r.Suspending != VMM{} }
+func (r Record) namesAVMM() bool {
+	return r.VMM != VMM{} || r.Suspending != VMM{} || r.Started != Started{}
+}
 
 // recordBytes is the size of every record's file. A change overwrites that block in one write, so it
 // needs no room on a full disk, and a killed server leaves none half done. It needs no sync, because no VM outlives the machine.

@@ -112,6 +112,19 @@ func Make(dir string, o Order) (_ *Identity, credential []byte, _ error) {
 	return IdentityOf(template), slices.Concat(certificate, encode("CERTIFICATE", authority.Leaf.Raw), key), nil
 }
 
+// ReadAuthority reads a PublicFile.
+func ReadAuthority(path string) (*x509.CertPool, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, fmt.Errorf("authority: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if found := roots.AppendCertsFromPEM(text); !found {
+		return nil, fmt.Errorf("authority: %s has no certificate; give the %s that `tidemark certs init` made", path, PublicFile)
+	}
+	return roots, nil
+}
+
 // IsListed reports whether an IssuedFile has a credential.
 func IsListed(file, id string) (bool, error) {
 	text, err := textfile.Read(file)
@@ -123,6 +136,10 @@ func (o Order) template() *x509.Certificate {
 	if o.Role != Node {
 		c := newTemplate(subject, cmp.Or(o.Valid, year))
 		c.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth} // so it cannot pose as a node
+		if o.Role == Host && servingName.MatchString(o.Name) {
+			c.ExtKeyUsage = append(c.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+			c.DNSNames = []string{AgentName(o.Name)}
+		}
 		return c
 	}
 	c := newTemplate(subject, cmp.Or(o.Valid, 10*year))

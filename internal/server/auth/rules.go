@@ -74,6 +74,7 @@ var hostRules = map[string]rule{
 	api.RepositoryServiceGetTopologyProcedure:  always,
 	api.RepositoryServiceConfirmGroupProcedure: always,
 	api.AccessServiceGetCallerProcedure:        always,
+	api.AccessServiceCheckPassProcedure:        always,
 }
 
 // userRules keep a user to their namespaces.

@@ -3,7 +3,7 @@
 import { join } from "node:path";
 
 import { type Init, milliseconds, present } from "./codec.js";
-import { AgentEndpoint } from "./endpoint.js";
+import { AgentEndpoint, type Endpoint } from "./endpoint.js";
 import { ConfigurationError } from "./errors.js";
 import type * as messages from "./messages.js";
 import { AgentService } from "./services.js";
@@ -33,14 +33,20 @@ const maxAbsenceMs = 10_000;
 // No volume has this ID.
 const noVolume = 2n ** 64n - 1n;
 
+function localEndpoint(socket: string | undefined): Endpoint {
+  if (!socket) throw new ConfigurationError("give the agent's socket, or set TIDEMARK_AGENT");
+  if (socket.includes("://")) throw new ConfigurationError(`${socket} is a URL, so call new Cluster().agent(url)`);
+  return new AgentEndpoint(socket);
+}
+
 /** A client of `tidemark agent`. Each call is repeated while the agent restarts. */
 export class Agent {
   readonly service: AgentService;
   readonly #transport: Transport;
 
-  constructor({ socket = process.env.TIDEMARK_AGENT, timeoutMs = 600_000 }: AgentOptions = {}) {
-    if (!socket) throw new ConfigurationError("give the agent's socket, or set TIDEMARK_AGENT");
-    this.#transport = new Transport([new AgentEndpoint(socket)], { timeoutMs, tryTimeoutMs: Infinity, maxAbsenceMs, maxInFlight: Infinity });
+  /** Only RemoteAgent gives an endpoint. */
+  constructor({ socket = process.env.TIDEMARK_AGENT, timeoutMs = 600_000 }: AgentOptions = {}, endpoint: Endpoint = localEndpoint(socket)) {
+    this.#transport = new Transport([endpoint], { timeoutMs, tryTimeoutMs: Infinity, maxAbsenceMs, maxInFlight: Infinity });
     this.service = new AgentService(this.#transport);
   }
 
@@ -145,6 +151,27 @@ export class Volume {
     await this.#service.attachVm({ ...vmm, name: this.name, id: this.info.id }, { timeoutMs, signal });
   }
 
+  /**
+   * Has the agent run the VM as one of the machines that its operator has listed, and resolves once it runs.
+   * The result is true if a saved VM was resumed, and false if one is booting. It is safe to repeat. `force` is as in Agent.openVolume.
+   */
+  async start(machine: string, { force = false, ...options }: CallOptions & { force?: boolean } = {}): Promise<boolean> {
+    return (await this.#service.startVm({ name: this.name, id: this.info.id, machine, force }, options)).resumed;
+  }
+
+  /**
+   * Sends a text to the service on the console of the VM from `start`, and resolves to its answer. It waits while the guest boots.
+   * The guest gets it at most once, also if you repeat the call with its `token`.
+   */
+  async ask(question: string, { token = newToken(), ...options }: TokenOptions = {}): Promise<string> {
+    return (await this.#service.askVm({ name: this.name, id: this.info.id, token, question }, options)).answer;
+  }
+
+  /** Kills the VMM that the agent has started or attached. The volume keeps its disks, and the memory that is not saved is lost. */
+  async stop(options?: CallOptions): Promise<void> {
+    await this.#service.stopVm({ name: this.name, id: this.info.id }, options);
+  }
+
   /** Pauses the VM, which the agent must have started or attached. Only `unpause` lets it go on. */
   async pause(options?: CallOptions): Promise<void> {
     await this.#service.setVmPaused({ name: this.name, id: this.info.id, paused: true }, options);
@@ -241,7 +268,7 @@ export class Volume {
   /**
    * Removes the volume. A later volume of the same name is left alone.
    * It is refused with "volume_in_use" while a VM runs on the volume, and with "unsaved_writes" if anything
-   * has been written since the last checkpoint. `discard` closes it all the same, and loses those writes.
+   * has been written since the last checkpoint. `discard` closes it all the same, loses those writes, and kills a VM from `start`.
    */
   async close({ discard = false, ...options }: CloseOptions = {}): Promise<void> {
     await this.#service.closeVolume({ name: this.name, id: this.info.id, discard }, options);

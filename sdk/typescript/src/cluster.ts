@@ -10,6 +10,7 @@ import { type GrantOptions, signGrant, splitKey } from "./grants.js";
 import { Hosts } from "./hosts.js";
 import { named, pageSize, pages } from "./listing.js";
 import type * as messages from "./messages.js";
+import { RemoteAgent, RemoteEndpoint } from "./remote.js";
 import { Sandboxes } from "./sandboxes.js";
 import { AccessService, RepositoryService, SandboxService, TenantService } from "./services.js";
 import { newToken } from "./tokens.js";
@@ -92,6 +93,7 @@ export class Cluster {
   readonly hosts: Hosts;
   readonly #transport: Transport;
   readonly #apiKey: string | undefined;
+  readonly #authority: string | undefined;
 
   /** It does not wait for the cluster. */
   constructor(options: ClusterOptions = {}) {
@@ -106,6 +108,7 @@ export class Cluster {
     if (this.#apiKey !== undefined) splitKey(this.#apiKey);
     const own = readPem(credential);
     const certificates = { ca: readPem(authority) ?? own, cert: own, key: own }; // a credential has its authority's certificate too
+    this.#authority = certificates.ca;
     const endpoints = urls.map((url) => new NodeEndpoint(url, certificates, this.#apiKey));
     const { earlyAnswers = false } = options;
     this.#transport = new Transport(endpoints, { timeoutMs, tryTimeoutMs: 2000, maxAbsenceMs: Infinity, maxInFlight: 64, earlyAnswers });
@@ -119,6 +122,15 @@ export class Cluster {
   /** Closes the connections. Idle ones do not keep the process alive, so this is optional. */
   close(): void {
     this.#transport.close();
+  }
+
+  /**
+   * Returns a client of an agent that has --listen, for the namespaces of this client's API key. It makes no call.
+   * `url` is like "https://vm-17:7402". If the address is not the host's name, give that too: "https://vm-17@10.0.0.7:7402".
+   */
+  agent(url: string, { timeoutMs }: { timeoutMs?: number } = {}): RemoteAgent {
+    if (this.#apiKey === undefined) throw new ConfigurationError("calling a remote agent takes an API key; give apiKey, or set TIDEMARK_API_KEY");
+    return new RemoteAgent(this, new RemoteEndpoint(url, this.#authority, this.#apiKey), timeoutMs);
   }
 
   // Snapshots

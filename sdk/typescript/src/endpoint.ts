@@ -31,12 +31,12 @@ export interface Certificates {
 }
 
 // Node closes an idle connection after this timeout, which is shorter than a node's.
-const pooling = { keepAlive: true, maxFreeSockets: 64, timeout: 60_000 };
+export const pooling = { keepAlive: true, maxFreeSockets: 64, timeout: 60_000 };
 // A resumed session does not show the server's certificate.
 const fullHandshakes = { maxCachedSessions: 0 };
-const json = { "Content-Type": "application/json", ...protocolHeader };
+export const json = { "Content-Type": "application/json", ...protocolHeader };
 
-function exchange(request: http.ClientRequest, body: string, apiKey?: string): Promise<Reply> {
+export function exchange(request: http.ClientRequest, body: string, apiKey?: string): Promise<Reply> {
   return new Promise((resolve, reject) => {
     request.on("error", reject);
     request.on("response", (response) => {

@@ -76,6 +76,11 @@ export function bindKey(apiKey: string, serial: string): string {
   return sign(apiKey, "tmb1", serial);
 }
 
+/** Returns what to show a host's agent in a key's place. It is of no use anywhere else. */
+export function passFor(apiKey: string, host: string): string {
+  return sign(apiKey, "tmh1", Buffer.from(host).toString("base64url"));
+}
+
 function sign(apiKey: string, kind: string, content: string): string {
   const { claims, secret } = splitKey(apiKey);
   const signed = `${kind}.${claims}.${content}`;

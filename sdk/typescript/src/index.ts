@@ -10,6 +10,7 @@ export { Hosts } from "./hosts.js";
 export { Image, type ImageGrantOptions, type ImageOptions, type PublishImageOptions } from "./images.js";
 export type * as messages from "./messages.js";
 export type { Event, Namespace, Quota, QuotaScope, Reason, RetentionRule, Sandbox, Snapshot, Usage } from "./messages.js";
+export { RemoteAgent, type RunOptions } from "./remote.js";
 export { type CreateSandboxOptions, type DeleteSandboxOptions, type ListSandboxesOptions, Sandboxes } from "./sandboxes.js";
 export { newToken } from "./tokens.js";
 export type { CallOptions, TokenOptions } from "./transport.js";

@@ -152,6 +152,24 @@ export interface ApiKey {
   hosts: string[];
 }
 
+/** Sends a text to a service on the console of a VM from StartVm, and returns that service's answer. It waits while the guest boots.
+ * A guest gets one question at a time, and none twice under one token, among its last 1,024. A repeat gets the same answer
+ * if that is among the last four since the agent's restart, and otherwise `failed_precondition`. If the VM has ended, the error is `not_found`. */
+export interface AskVmRequest {
+  name: string;
+  /** as in CheckpointVolumeRequest */
+  id: bigint;
+  /** any new string of up to 128 bytes */
+  token: string;
+  /** up to 32 KiB; an empty one only waits for the service */
+  question: string;
+}
+
+export interface AskVmResponse {
+  /** with its JSON, up to 256 KiB */
+  answer: string;
+}
+
 /** Attaches the agent to a Firecracker that has no VM, so that checkpoints copy only what has changed, and
  * loads the volume's VM if it has one. A repeat finishes what an interrupted call has begun. */
 export interface AttachFirecrackerRequest {
@@ -272,6 +290,23 @@ export interface CaptureVolumeResponse {
   pauseUs: number;
   /** as in CheckpointVolumeResponse */
   dirtyMemoryBytes: number;
+}
+
+/** Tells a host who has called its agent. The format of a pass is in docs/how-to/grants.md. */
+export interface CheckPassRequest {
+  /** the pass */
+  text: string;
+}
+
+export interface CheckPassResponse {
+  /** absent unless a valid API key has made the pass, for the host that asks */
+  bearer?: Caller;
+  /** why it is absent */
+  refusal: string;
+  /** the key is an admin's, or has this host among its `hosts` */
+  managesHost: boolean;
+  /** as in GetCallerResponse */
+  grants: boolean;
 }
 
 /** Publishes a volume's files as they are at one instant during the call. The reply comes when the
@@ -2139,6 +2174,35 @@ export interface Snapshot {
   replacedBy: string;
 }
 
+/** Runs a volume's VM as one of the machines that the host's operator has listed, and answers once it runs. A saved VM is
+ * resumed, and otherwise one boots. Checkpoints capture it by default. It outlives the agent's restarts, and a close with `discard` kills it.
+ * A repeat starts no second VM. Once the VM has run and ended, the error is `not_found`. A start that has failed can be tried again. */
+export interface StartVmRequest {
+  name: string;
+  /** as in CheckpointVolumeRequest */
+  id: bigint;
+  /** see docs/how-to/machines.md */
+  machine: string;
+  /** resume it even if another release of the VMM has saved it */
+  force: boolean;
+}
+
+export interface StartVmResponse {
+  /** if not, the guest is booting */
+  resumed: boolean;
+}
+
+/** Kills the VMM that the agent has started or attached, and answers once it has exited. The volume stays open, with its
+ * disks. The memory that no checkpoint has is lost, and a capture that is under way may fail. It succeeds if the VMM has exited already. */
+export interface StopVmRequest {
+  name: string;
+  /** as in CheckpointVolumeRequest */
+  id: bigint;
+}
+
+export interface StopVmResponse {
+}
+
 /** Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
  * If the catalog or the bucket takes nothing for about seven seconds, the error is `unavailable`, and repeats pause the VM only once they do.
  * If the checkpoint fails or the caller hangs up, the VM runs on. If the agent dies, the VM may stay paused until the call is repeated.
@@ -2285,6 +2349,8 @@ export interface Volume {
   recovered: boolean;
   /** A recovered volume's file `state` may be data, or a whole VM's. Save it with `as_is`, since `no_vm` drops that file. */
   keepsState: boolean;
+  /** that of the VM which the agent has started, until its VMM exits */
+  machine: string;
   /** those that are not durable yet; see CaptureVolume */
   waitingCaptures: number;
   /** the sandbox that its next checkpoint will create; see Fork */

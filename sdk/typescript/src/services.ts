@@ -28,6 +28,10 @@ export class AccessService {
     return decode(schema, "GetCallerResponse", await this.transport.call("/tidemark.v1.AccessService/GetCaller", request, options));
   }
 
+  async checkPass(request: Init<messages.CheckPassRequest>, options?: CallOptions): Promise<messages.CheckPassResponse> {
+    return decode(schema, "CheckPassResponse", await this.transport.call("/tidemark.v1.AccessService/CheckPass", request, options));
+  }
+
   async listDenials(request: Init<messages.ListDenialsRequest>, options?: CallOptions): Promise<messages.ListDenialsResponse> {
     return decode(schema, "ListDenialsResponse", await this.transport.call("/tidemark.v1.AccessService/ListDenials", request, options));
   }
@@ -58,6 +62,18 @@ export class AgentService {
 
   async attachVm(request: Init<messages.AttachVmRequest>, options?: CallOptions): Promise<messages.AttachVmResponse> {
     return decode(schema, "AttachVmResponse", await this.transport.call("/tidemark.v1.AgentService/AttachVm", request, options));
+  }
+
+  async startVm(request: Init<messages.StartVmRequest>, options?: CallOptions): Promise<messages.StartVmResponse> {
+    return decode(schema, "StartVmResponse", await this.transport.call("/tidemark.v1.AgentService/StartVm", request, options));
+  }
+
+  async askVm(request: Init<messages.AskVmRequest>, options?: CallOptions): Promise<messages.AskVmResponse> {
+    return decode(schema, "AskVmResponse", await this.transport.call("/tidemark.v1.AgentService/AskVm", request, options));
+  }
+
+  async stopVm(request: Init<messages.StopVmRequest>, options?: CallOptions): Promise<messages.StopVmResponse> {
+    return decode(schema, "StopVmResponse", await this.transport.call("/tidemark.v1.AgentService/StopVm", request, options));
   }
 
   async setVmPaused(request: Init<messages.SetVmPausedRequest>, options?: CallOptions): Promise<messages.SetVmPausedResponse> {
@@ -400,6 +416,15 @@ const schema: Schema = {
     metrics: { type: "boolean" },
     hosts: { type: "string", shape: "list" },
   },
+  AskVmRequest: {
+    name: { type: "string" },
+    id: { type: "bigint" },
+    token: { type: "string" },
+    question: { type: "string" },
+  },
+  AskVmResponse: {
+    answer: { type: "string" },
+  },
   AttachFirecrackerRequest: {
     name: { type: "string" },
     id: { type: "bigint" },
@@ -460,6 +485,15 @@ const schema: Schema = {
     token: { type: "string" },
     pauseUs: { type: "number" },
     dirtyMemoryBytes: { type: "number" },
+  },
+  CheckPassRequest: {
+    text: { type: "string" },
+  },
+  CheckPassResponse: {
+    bearer: { type: "Caller", shape: "optional" },
+    refusal: { type: "string" },
+    managesHost: { type: "boolean" },
+    grants: { type: "boolean" },
   },
   CheckpointVolumeRequest: {
     name: { type: "string" },
@@ -1461,6 +1495,21 @@ const schema: Schema = {
     undeletions: { type: "bigint" },
     replacedBy: { type: "string" },
   },
+  StartVmRequest: {
+    name: { type: "string" },
+    id: { type: "bigint" },
+    machine: { type: "string" },
+    force: { type: "boolean" },
+  },
+  StartVmResponse: {
+    resumed: { type: "boolean" },
+  },
+  StopVmRequest: {
+    name: { type: "string" },
+    id: { type: "bigint" },
+  },
+  StopVmResponse: {
+  },
   SuspendVolumeRequest: {
     checkpoint: { type: "CheckpointVolumeRequest", shape: "optional" },
   },
@@ -1534,6 +1583,7 @@ const schema: Schema = {
     checkpointEveryMs: { type: "number" },
     recovered: { type: "boolean" },
     keepsState: { type: "boolean" },
+    machine: { type: "string" },
     waitingCaptures: { type: "number" },
     saveAs: { type: "string" },
   },

@@ -12,6 +12,7 @@ from ._failure import ConfigurationError, TidemarkError
 from ._grants import sign_grant
 from ._hosts import Hosts
 from ._images import Image
+from ._remote import RemoteAgent
 from ._sandboxes import Sandboxes
 from ._tokens import new_token
 from .messages import Event, Firecracker, Namespace, NoVm, Qemu, Quota, QuotaScope, RetentionRule, Sandbox, Snapshot, Usage
@@ -30,6 +31,7 @@ __all__ = [
     "Qemu",
     "Quota",
     "QuotaScope",
+    "RemoteAgent",
     "RetentionRule",
     "Sandbox",
     "Sandboxes",

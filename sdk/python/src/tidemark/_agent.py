@@ -12,7 +12,7 @@ from pathlib import Path
 
 from . import messages, services
 from ._codec import milliseconds, present
-from ._endpoint import AgentEndpoint
+from ._endpoint import AgentEndpoint, Endpoint
 from ._failure import ConfigurationError
 from ._tokens import new_token
 from ._transport import Transport
@@ -41,7 +41,12 @@ class Agent:
         socket = socket or os.environ.get("TIDEMARK_AGENT")
         if not socket:
             raise ConfigurationError("give the agent's socket, or set TIDEMARK_AGENT")
-        self._transport = Transport([AgentEndpoint(os.fspath(socket))], timeout, max_absence=_MAX_ABSENCE)
+        if "://" in os.fspath(socket):
+            raise ConfigurationError(f"{socket} is a URL, so call Cluster().agent(url)")
+        self._use(AgentEndpoint(os.fspath(socket)), timeout)
+
+    def _use(self, endpoint: Endpoint, timeout: float) -> None:
+        self._transport = Transport([endpoint], timeout, max_absence=_MAX_ABSENCE)
         self.service = services.AgentService(self._transport)
 
     def close(self) -> None:
@@ -185,7 +190,7 @@ class Volume:
 
         Under a grant, the namespace is the grant's. `last` says that the volume is about to
         leave this host, so its VM must have been paused. `vmm` is the VMM to pause and capture, if
-        it is not a QEMU that `tidemark volume qemu` has started. With no VMM, a volume that may
+        neither `start` nor `tidemark volume qemu` has started it. With no VMM, a volume that may
         have a VM's memory and state is refused, unless `as_is` says that you have made them match
         the disks. `accept_loss` takes the files although the end of the agent's mount may have lost
         stores to their shared mappings. `save_as` names a new sandbox, which the volume writes from this
@@ -348,6 +353,25 @@ class Volume:
         )
         self._service.attach_vm(request)
 
+    def start(self, machine: str, *, force: bool = False) -> bool:
+        """Has the agent run the VM as one of the machines that its operator has listed, and returns once it runs.
+
+        It returns True if a saved VM was resumed, and False if one is booting. It is safe to repeat. `force` is as in `open_volume`.
+        """
+        return self._service.start_vm(messages.StartVmRequest(name=self.name, id=self.info.id, machine=machine, force=force)).resumed
+
+    def ask(self, question: str, *, timeout: float | None = None, token: str | None = None) -> str:
+        """Sends a text to the service on the console of the VM from `start`, and returns its answer. It waits while the guest boots.
+
+        The guest gets it at most once, also if you repeat the call with its `token`.
+        """
+        request = messages.AskVmRequest(name=self.name, id=self.info.id, token=token or new_token(), question=question)
+        return self._service.ask_vm(request, timeout=timeout).answer
+
+    def stop(self) -> None:
+        """Kills the VMM that the agent has started or attached. The volume keeps its disks, and the memory that is not saved is lost."""
+        self._service.stop_vm(messages.StopVmRequest(name=self.name, id=self.info.id))
+
     def pause(self) -> None:
         """Pauses the VM, which the agent must have started or attached. Only `unpause` lets it go on."""
         self._service.set_vm_paused(messages.SetVmPausedRequest(name=self.name, id=self.info.id, paused=True))
@@ -381,7 +405,7 @@ class Volume:
         """Removes the volume. A later volume of the same name is left alone.
 
         It raises VolumeInUseError while a VM runs on the volume, and UnsavedWritesError if anything has been
-        written since the last checkpoint. `discard` closes it all the same, and loses those writes.
+        written since the last checkpoint. `discard` closes it all the same, loses those writes, and kills a VM from `start`.
         """
         self._service.close_volume(messages.CloseVolumeRequest(name=self.name, id=self.info.id, discard=discard))
 

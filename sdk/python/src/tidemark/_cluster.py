@@ -19,6 +19,7 @@ from ._endpoint import NodeEndpoint
 from ._failure import ConfigurationError, TidemarkError
 from ._hosts import Hosts
 from ._listing import PAGE_SIZE, named, pages
+from ._remote import RemoteAgent, RemoteEndpoint
 from ._sandboxes import Sandboxes
 from ._tokens import new_token, time_of_token
 from ._transport import Transport
@@ -73,6 +74,7 @@ class Cluster:
             _grants.split_key(api_key)
         tls = _tls_context(authority or os.environ.get("TIDEMARK_AUTHORITY"), credential)
         self._api_key = api_key
+        self._tls = tls
         endpoints = [NodeEndpoint(url, tls, api_key) for url in urls]
         self._transport = Transport(endpoints, timeout, try_timeout=_TRY_TIMEOUT, max_in_flight=_MAX_IN_FLIGHT, early_answers=early_answers)
         self.repository = services.RepositoryService(self._transport)
@@ -90,6 +92,15 @@ class Cluster:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def agent(self, url: str, *, timeout: float = 600) -> RemoteAgent:
+        """Returns a client of an agent that has --listen, for the namespaces of this client's API key. It makes no call.
+
+        `url` is like "https://vm-17:7402". If the address is not the host's name, give that too: "https://vm-17@10.0.0.7:7402".
+        """
+        if self._api_key is None:
+            raise ConfigurationError("calling a remote agent takes an API key; give api_key, or set TIDEMARK_API_KEY")
+        return RemoteAgent(self, RemoteEndpoint(url, self._tls, self._api_key), timeout)
 
     # Snapshots
 

@@ -98,6 +98,11 @@ def bind_key(api_key: str, serial: str) -> str:
     return _sign(api_key, "tmb1", serial)
 
 
+def pass_for(api_key: str, host: str) -> str:
+    """Returns what to show a host's agent in a key's place. It is of no use anywhere else."""
+    return _sign(api_key, "tmh1", _base64(host.encode()))
+
+
 def _sign(api_key: str, kind: str, content: str) -> str:
     claims, secret = split_key(api_key)
     signed = f"{kind}.{claims}.{content}"

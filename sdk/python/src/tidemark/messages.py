@@ -134,6 +134,26 @@ class ApiKey:
 
 
 @dataclass(frozen=True, kw_only=True)
+class AskVmRequest:
+    """Sends a text to a service on the console of a VM from StartVm, and returns that service's answer. It waits while the guest boots.
+    A guest gets one question at a time, and none twice under one token, among its last 1,024. A repeat gets the same answer
+    if that is among the last four since the agent's restart, and otherwise `failed_precondition`. If the VM has ended, the error is `not_found`."""
+    name: str = ""
+    id: int = 0
+    """as in CheckpointVolumeRequest"""
+    token: str = ""
+    """any new string of up to 128 bytes"""
+    question: str = ""
+    """up to 32 KiB; an empty one only waits for the service"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class AskVmResponse:
+    answer: str = ""
+    """with its JSON, up to 256 KiB"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class AttachFirecrackerRequest:
     """Attaches the agent to a Firecracker that has no VM, so that checkpoints copy only what has changed, and
     loads the volume's VM if it has one. A repeat finishes what an interrupted call has begun."""
@@ -268,6 +288,25 @@ class CaptureVolumeResponse:
     """as in CheckpointVolumeResponse"""
     dirty_memory_bytes: int = 0
     """as in CheckpointVolumeResponse"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class CheckPassRequest:
+    """Tells a host who has called its agent. The format of a pass is in docs/how-to/grants.md."""
+    text: str = ""
+    """the pass"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class CheckPassResponse:
+    bearer: Caller | None = None
+    """absent unless a valid API key has made the pass, for the host that asks"""
+    refusal: str = ""
+    """why it is absent"""
+    manages_host: bool = False
+    """the key is an admin's, or has this host among its `hosts`"""
+    grants: bool = False
+    """as in GetCallerResponse"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -2308,6 +2347,40 @@ class Snapshot:
 
 
 @dataclass(frozen=True, kw_only=True)
+class StartVmRequest:
+    """Runs a volume's VM as one of the machines that the host's operator has listed, and answers once it runs. A saved VM is
+    resumed, and otherwise one boots. Checkpoints capture it by default. It outlives the agent's restarts, and a close with `discard` kills it.
+    A repeat starts no second VM. Once the VM has run and ended, the error is `not_found`. A start that has failed can be tried again."""
+    name: str = ""
+    id: int = 0
+    """as in CheckpointVolumeRequest"""
+    machine: str = ""
+    """see docs/how-to/machines.md"""
+    force: bool = False
+    """resume it even if another release of the VMM has saved it"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class StartVmResponse:
+    resumed: bool = False
+    """if not, the guest is booting"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class StopVmRequest:
+    """Kills the VMM that the agent has started or attached, and answers once it has exited. The volume stays open, with its
+    disks. The memory that no checkpoint has is lost, and a capture that is under way may fail. It succeeds if the VMM has exited already."""
+    name: str = ""
+    id: int = 0
+    """as in CheckpointVolumeRequest"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class StopVmResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
 class SuspendVolumeRequest:
     """Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
     If the catalog or the bucket takes nothing for about seven seconds, the error is `unavailable`, and repeats pause the VM only once they do.
@@ -2464,6 +2537,8 @@ class Volume:
     """it has what a reboot has left of its work, and can only be saved and closed"""
     keeps_state: bool = False
     """A recovered volume's file `state` may be data, or a whole VM's. Save it with `as_is`, since `no_vm` drops that file."""
+    machine: str = ""
+    """that of the VM which the agent has started, until its VMM exits"""
     waiting_captures: int = 0
     """those that are not durable yet; see CaptureVolume"""
     save_as: str = ""

@@ -24,6 +24,9 @@ class AccessService:
     def get_caller(self, request: messages.GetCallerRequest, *, timeout: float | None = None) -> messages.GetCallerResponse:
         return self._transport.call("/tidemark.v1.AccessService/GetCaller", request, messages.GetCallerResponse, timeout)
 
+    def check_pass(self, request: messages.CheckPassRequest, *, timeout: float | None = None) -> messages.CheckPassResponse:
+        return self._transport.call("/tidemark.v1.AccessService/CheckPass", request, messages.CheckPassResponse, timeout)
+
     def list_denials(self, request: messages.ListDenialsRequest, *, timeout: float | None = None) -> messages.ListDenialsResponse:
         return self._transport.call("/tidemark.v1.AccessService/ListDenials", request, messages.ListDenialsResponse, timeout)
 
@@ -49,6 +52,15 @@ class AgentService:
 
     def attach_vm(self, request: messages.AttachVmRequest, *, timeout: float | None = None) -> messages.AttachVmResponse:
         return self._transport.call("/tidemark.v1.AgentService/AttachVm", request, messages.AttachVmResponse, timeout)
+
+    def start_vm(self, request: messages.StartVmRequest, *, timeout: float | None = None) -> messages.StartVmResponse:
+        return self._transport.call("/tidemark.v1.AgentService/StartVm", request, messages.StartVmResponse, timeout)
+
+    def ask_vm(self, request: messages.AskVmRequest, *, timeout: float | None = None) -> messages.AskVmResponse:
+        return self._transport.call("/tidemark.v1.AgentService/AskVm", request, messages.AskVmResponse, timeout)
+
+    def stop_vm(self, request: messages.StopVmRequest, *, timeout: float | None = None) -> messages.StopVmResponse:
+        return self._transport.call("/tidemark.v1.AgentService/StopVm", request, messages.StopVmResponse, timeout)
 
     def set_vm_paused(self, request: messages.SetVmPausedRequest, *, timeout: float | None = None) -> messages.SetVmPausedResponse:
         return self._transport.call("/tidemark.v1.AgentService/SetVmPaused", request, messages.SetVmPausedResponse, timeout)

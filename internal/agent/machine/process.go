@@ -1,0 +1,162 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/base/clock"
+)
+
+// Processes has the VMMs that an agent has started, by the IDs of their volumes. They outlive its servers.
+type Processes struct {
+	// Dir has a directory for each.
+	Dir string
+
+	consoles sync.Map
+}
+
+func (p *Processes) dir(id uint64) string { return filepath.Join(p.Dir, strconv.FormatUint(id, 10)) }
+
+// Socket returns the path at which a volume's Firecracker is to listen.
+func (p *Processes) Socket(id uint64) string { return filepath.Join(p.dir(id), "api") }
+
+// A Launch says how to start one VMM.
+type Launch struct {
+	// ID and Path are the volume's.
+	ID   uint64
+	Path string
+	// Files are as in Machine.
+	Files   []string
+	Command []string
+	// Record must store which process it is. The command runs only after that has succeeded.
+	Record func(vmm.Process) error
+}
+
+// gate runs its arguments once a line has come on descriptor 3. If the server dies first, no VMM runs that no record names.
+const gate = `read -r _ <&3 && exec "$@" 3<&-`
+
+// Start starts a VMM, whose standard input and output are its Console. Any earlier one of the volume must have exited.
+func (p *Processes) Start(l Launch) error {
+	if err := p.Forget(l.ID); err != nil {
+		return err
+	}
+	// Unlike the volume's directory, this one can have sockets and logs. Nor can a child of the server
+	// enter the mount before it has run its program, since the server may have to answer.
+	work := filepath.Join(p.dir(l.ID), "work")
+	if err := os.MkdirAll(work, 0o700); err != nil {
+		return err
+	}
+	for _, file := range l.Files {
+		if err := os.Symlink(filepath.Join(l.Path, file), filepath.Join(work, file)); err != nil {
+			return err
+		}
+	}
+	input, output, err := makePipes(p.dir(l.ID))
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	defer output.Close()
+	waiting, opening, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer waiting.Close()
+	defer opening.Close()
+	cmd := exec.Command("/bin/sh", append([]string{"-c", gate, "vmm"}, l.Command...)...)
+	cmd.Dir = work
+	// The agent's own variables may have secrets.
+	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "XDG_CACHE_HOME=" + p.Dir + ".cache", fmt.Sprint("TIDEMARK_VOLUME_ID=", l.ID)}
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, output, output
+	cmd.ExtraFiles = []*os.File{waiting}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := startUnfavoured(cmd); err != nil {
+		return err
+	}
+	reap := func() { _ = cmd.Wait() } // what the VMM has printed says more
+	if err := p.openConsole(l.ID, reap); err != nil {
+		go reap()
+		return err
+	}
+	process, err := vmm.Identify(cmd.Process.Pid)
+	if err == nil {
+		err = l.Record(process)
+	}
+	if err == nil {
+		_, err = opening.WriteString("\n")
+	}
+	return err
+}
+
+// startUnfavoured starts a process without the agent's priority, and without its protection from the OOM killer.
+func startUnfavoured(cmd *exec.Cmd) error {
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread() // The thread ends with this goroutine, and takes its nice value along.
+		if priority, err := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid()); err == nil && priority > normalPriority {
+			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 0) // any thread may lower its own
+		}
+		started <- cmd.Start()
+	}()
+	if err := <-started; err != nil {
+		return err
+	}
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", cmd.Process.Pid), []byte("0"), 0) // it fails only where the agent has no protection
+	return nil
+}
+
+// normalPriority is what the system call getpriority returns for a nice value of 0.
+const normalPriority = 20
+
+// Adopt goes on reading the console of a VMM that an earlier server has started.
+func (p *Processes) Adopt(id uint64) error { return p.openConsole(id, func() {}) }
+
+// Console returns that of a volume's VMM, or nil. It stays after the VMM has exited.
+func (p *Processes) Console(id uint64) *Console {
+	stored, _ := p.consoles.Load(id)
+	console, _ := stored.(*Console)
+	return console
+}
+
+// Forget removes what is left of a VMM that has been killed.
+func (p *Processes) Forget(id uint64) error {
+	p.consoles.Delete(id)
+	return os.RemoveAll(p.dir(id))
+}
+
+// Kill kills a VMM. If it is ours, from Start, that also kills its group of processes.
+func Kill(process vmm.Process, isOurs bool) error {
+	if !process.HasThreads() {
+		return nil
+	}
+	target := process.PID
+	if isOurs {
+		target = -target
+	}
+	if err := unix.Kill(target, unix.SIGKILL); err != nil && !errors.Is(err, unix.ESRCH) {
+		return fmt.Errorf("killing process %d: %w", process.PID, err)
+	}
+	return nil
+}
+
+// AwaitExit waits until a process has exited.
+func AwaitExit(ctx context.Context, process vmm.Process) error {
+	for delay := time.Millisecond; process.HasThreads(); delay = min(2*delay, 50*time.Millisecond) {
+		if !clock.Sleep(ctx, delay) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}

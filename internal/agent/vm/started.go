@@ -1,0 +1,52 @@
+package vm
+
+import (
+	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/volume"
+)
+
+// Started describes a VMM that the agent has started itself. The zero value is none.
+type Started struct {
+	Machine string
+	Process vmm.Process
+	// Resumes says that the volume had a saved VM, and Forced that the caller has waived the check of its fit.
+	Resumes, Forced bool
+	// HasRun says that its VM has run, and Stopped that a caller has ended it. After either, the volume starts no other.
+	HasRun, Stopped bool
+}
+
+// IsAlive reports whether there is such a VMM, and it has yet to exit.
+func (s Started) IsAlive() bool { return s.Process.HasThreads() }
+
+// AddStarted records a new VMM, unless admit refuses it. That is told how many of the same machine are alive.
+func (r *Records) AddStarted(v *volume.Volume, started Started, admit func(running int) error) error {
+	r.attaching.Lock()
+	defer r.attaching.Unlock()
+	var alike []Started
+	r.mu.Lock()
+	for _, record := range r.all {
+		if record.Started.Machine == started.Machine {
+			alike = append(alike, record.Started)
+		}
+	}
+	r.mu.Unlock()
+	running := 0
+	for _, other := range alike {
+		if other.IsAlive() {
+			running++
+		}
+	}
+	if err := admit(running); err != nil {
+		return err
+	}
+	return r.Update(v, func(record *Record) { record.Started = started })
+}
+
+// DefaultSocket returns the socket of the VMM that a checkpoint captures if it names none.
+// That is any QEMU, and only a Firecracker that the agent has started.
+func (r Record) DefaultSocket() Socket {
+	if r.Started.Process != (vmm.Process{}) && r.Started.Process == r.VMM.Process {
+		return r.VMM.Socket
+	}
+	return Socket{QMP: r.VMM.Socket.QMP}
+}

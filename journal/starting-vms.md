@@ -1,0 +1,41 @@
+# The agent starts VMs
+
+## The problem
+
+A model that played an RL team wrote a daemon of 60 lines before it could start one VM on another host. Each of 99 forks then took three steps: open, launch and poll. That daemon had no authentication, and lost its VMs' processes when it crashed.
+
+## The choice
+
+The operator lists machines in a file, and a caller names one. [The VM's record](the-vms-record.md) gains the process that the agent has started.
+
+- **A shell holds each VMM back until its record is stored.** If the server dies first, the shell's pipe closes and nothing runs. So no VMM exists that no server knows.
+- **A volume runs one VM.** The record says that it has run or was stopped, so a late repeat of a start brings nothing back, and the call needs no token.
+- **QEMU starts through `volume qemu`,** which has the filters and the opener. Firecracker is attached as before, and booted from the list's `config`.
+- **The VMM works in a directory of links to the volume's files.** The list then needs no placeholders, so no caller's text gets into the operator's arguments. Only listed files are linked, since a wrapper could load a tenant's `os.py`.
+- **The console is a pair of named pipes.** Any server can open them, both VMMs put their serial port there, and a guest that prints without end fills no disk.
+
+A step in a guest is not safe to repeat, and SDKs repeat every call. So each question has an ID, which is noted before it is sent. A ping goes first, since a guest that boots drops its input. Another follows, whose answer proves an earlier one lost without a timeout.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The SDK starts the VMM | It works only on the same host, and three SDKs would each need the protocol. |
+| Read the list when the server starts | This was built first. A mistake in it would then keep the next server from serving running VMs. |
+| Run the VMM in the volume's directory | The server's child would enter the mount while its parent waits in `vfork`. A volume also takes no sockets. |
+| vsock for questions | It needs a kernel module under QEMU, and Firecracker ends its connections at each checkpoint. |
+| Plain lines for questions | A fork that was saved in the middle of a line would run half a command. Half a line is no JSON. |
+| Store the answers | It would spare an error after a restart of the agent, for a write of up to 256 KiB at each step. |
+
+## What failed
+
+The second run of the example said that a VMM had exited, although it ran. `volume qemu` is a Go program, and runs QEMU from any of its threads. The first thread is a zombie meanwhile, which the agent took for an exit. `Process.HasThreads` now counts the others.
+
+## What was run
+
+A firmware that counts ran under QEMU 7.2's emulation, and Debian in the example. The same counter ran under Firecracker 1.16.2, built from source without its seccomp filter, on a KVM without hardware support. The guide's two machines, with KVM and Linux, were not run.
+
+## What is left
+
+- Firecracker opens what a saved state names before the agent can refuse it, and may create a socket there. Only a confinement ends that, and the jailer cannot be listed yet.
+- The VMs are in the agent's cgroup, so they end with its container.
