@@ -72,10 +72,16 @@ func (l *Local) shippedLog(ctx context.Context) (page.Log, error) {
 		return page.Log{}, err
 	}
 	log := page.Log{Archive: l.Owner.Shipper.Archive, ShippedBelow: l.Owner.ShippedBelow(), Rows: l.Arbiter.Committed().View}
-	if log.Head = l.Owner.Shipper.Confirmed(); log.Head == nil {
-		return log, schema.ErrNewEpoch
-	}
 	var err error
+	log.Head, err = l.Owner.ShippedHead()
+	switch {
+	case err != nil:
+		return log, err
+	case log.Head == nil:
+		return log, schema.ErrNewEpoch
+	case log.Head.Counter < log.ShippedBelow: // The mirror would show a time that it has not reached.
+		return log, api.Errorf(api.Unavailable, "the shard's last head lacks some of what it has shipped")
+	}
 	log.Now, err = arbiter.Decide(ctx, l.Arbiter, arbiter.Background, func(tx *catalog.Tx) (int64, error) { return tx.Date(), nil })
 	return log, err
 }
