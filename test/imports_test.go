@@ -46,3 +46,16 @@ func TestImportsRunDownTheTableInTheArchitecture(t *testing.T) {
 		}
 	}
 }
+
+// The table's order allows a package to use any of the server's that lie low in it.
+func TestImportsOfTheShardHaveNothingOfTheServer(t *testing.T) {
+	listed, err := exec.Command("go", "list", "-deps", "../internal/shard").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, imported := range strings.Fields(string(listed)) {
+		if strings.Contains(imported, "/internal/server") {
+			t.Errorf("internal/shard depends on %s", imported)
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
-	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/internal/transport/fair"
 )
 
 const startAgain = "take a new cursor from now, and then list the snapshots to learn what you have missed"

@@ -11,9 +11,9 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/security/certs"
-	"github.com/tidemark/tidemark/internal/server/auth/grants"
-	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/internal/security/grants"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/transport/fair"
 )
 
 // Admission bounds what each caller and each tenant has under way on a shard, so that they leave room for the others

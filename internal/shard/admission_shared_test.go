@@ -7,8 +7,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/certs"
-	"github.com/tidemark/tidemark/internal/server/auth/grants"
-	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/internal/security/grants"
+	"github.com/tidemark/tidemark/internal/transport/fair"
 )
 
 func TestFloodingTenantsLeaveRoomInAShard(t *testing.T) {

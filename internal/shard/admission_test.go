@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/security/certs"
-	"github.com/tidemark/tidemark/internal/server/auth/grants"
+	"github.com/tidemark/tidemark/internal/security/grants"
 )
 
 // The server allows a shard about 5,400 calls in progress, and refuses the rest whoever makes them.

@@ -15,7 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/server/auth/grants"
+	"github.com/tidemark/tidemark/internal/security/grants"
 )
 
 // DeleteSnapshot deletes a snapshot. It needs shard 0 only if the snapshot has ever been named.

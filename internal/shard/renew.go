@@ -10,8 +10,8 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/grants"
 	"github.com/tidemark/tidemark/internal/security/proof"
-	"github.com/tidemark/tidemark/internal/server/auth/grants"
 )
 
 // This file gives URLs to holds that exist. It makes a hold only in the place of one that was lost.

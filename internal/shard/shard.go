@@ -20,10 +20,10 @@ import (
 	"github.com/tidemark/tidemark/internal/events"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
+	"github.com/tidemark/tidemark/internal/security/grants"
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/security/proof"
 	"github.com/tidemark/tidemark/internal/security/ticket"
-	"github.com/tidemark/tidemark/internal/server/auth/grants"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 

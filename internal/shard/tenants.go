@@ -18,7 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ownership"
-	"github.com/tidemark/tidemark/internal/server/auth/grants"
+	"github.com/tidemark/tidemark/internal/security/grants"
 )
 
 // A Reserver gets room in quotas from shard 0.

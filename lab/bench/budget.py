@@ -36,7 +36,7 @@ CAUSES = {
     "Arbiters deciding": r"arbiter\.\(\*Loop\)\.Run|arbiter\.\(\*Order\)",
     "Reads outside decisions": r"schema\.\(\*View\)",
     "Relays and forwards": r"mux\.\(\*Client\)|mux\.call|mux\.\(\*mux\)",
-    "Authorisation, TLS": r"crypto/tls|ed25519|security/(apikey|certs)|auth/grants|server/fair",
+    "Authorisation, TLS": r"crypto/tls|ed25519|security/(apikey|certs|grants)|transport/fair",
     "Callers' sockets": r"(?s)Syscall6\n.*transport/(mux|poll)",
     "Calls: codecs, contexts": r"transport/(mux|poll)|internal/(shard|server)",
     "Go's scheduler": r"runtime\.(mcall|schedule|sysmon|mstart|morestack|newstack|_System)",

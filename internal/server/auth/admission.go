@@ -12,8 +12,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/security/certs"
-	"github.com/tidemark/tidemark/internal/server/fair"
 	"github.com/tidemark/tidemark/internal/transport/door"
+	"github.com/tidemark/tidemark/internal/transport/fair"
 	"github.com/tidemark/tidemark/internal/transport/limit"
 )
 

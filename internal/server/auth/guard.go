@@ -19,10 +19,10 @@ import (
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/security/apikey"
 	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/security/grants"
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/security/proof"
-	"github.com/tidemark/tidemark/internal/server/auth/grants"
-	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/internal/transport/fair"
 	"github.com/tidemark/tidemark/internal/transport/limit"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 )

@@ -14,7 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/security/certs"
-	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/internal/transport/fair"
 )
 
 // Each listing here takes 50 ms of a simulated clock.

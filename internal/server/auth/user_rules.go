@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/security/apikey"
 	"github.com/tidemark/tidemark/internal/security/certs"
-	"github.com/tidemark/tidemark/internal/server/auth/grants"
+	"github.com/tidemark/tidemark/internal/security/grants"
 )
 
 const defaultNamespace = "default"
