@@ -125,3 +125,28 @@ tidemark-lab bench --production --large-bucket=false --nodes N --shards N+1 --no
 
 A hold's p99 is that of opens, which wait for one write of the log. A checkpoint is four trips to the store, where the limit has two. Seven nodes cost 1.7 times the CPU of three, but they have twice the shards too.
 In the last of the new runs the machine's cores waited 72 s for their host, and that run has most of the ranges' upper ends.
+
+## The question for sixty machines with larger stores
+
+Does be214747 still collapse with sixty witnesses and many buckets, and what do its seals and opens wait for? One machine has neither the cores for sixty busy nodes nor a long tail.
+The smallest cluster is sixty 4-core nodes with 20 shards, twenty 4-core stores and twenty load machines, with 20,000 hosts and a small catalog.
+
+### Sixty machines with larger stores
+
+It did not collapse. But these machines were quiet: an echo took 2 ms, and 20 to 26 at the p99. So this does not show that the earlier machines would now be served. It cost 117 core-hours, of which half went on two false starts.
+In the third column each node and store was stopped for up to 300 ms, about every 1.5 s. Each column is one run of 20 s, with no wrong answer. [The harness's reports](runs/results/sixty-small-be214747.md) have the rest.
+
+| | be214747, 8,000 a second | With records written in parallel | be214747, with stops | In parallel, 20,000 a second |
+|---|--:|--:|--:|--:|
+| Served | All | All | All, with 30 misses | 99% |
+| A hold, p50 and p99, ms | 14, 516 | 14, 140 | 19, 2,228 | 21, 350 |
+| A checkpoint | 424, 1,090 | 215, 518 | 2,130, 3,768 | 299, 1,843 |
+| An open | 70, 692 | 65, 301 | 1,040, 3,326 | 81, 512 |
+| Reclamation's p99, s | 43 | 19 | 58 | 43 |
+| Packets that the nodes send for a reference | | 31 | | 18 |
+
+- **Each shard's log stood still for about half of the time.** Once a second its leader wrote its ownership record to twenty buckets, one after another, and no head meanwhile. Writing those at once halved a checkpoint's time. With thirty buckets this was probably much of what 0.3's forks waited for too.
+- Whatever waits for all buckets nearly always waits for a stopped one. That is why stops for a tenth of the time cost five to fifteen times the median.
+- The next two walls are single nodes. [The chair](the-committees-chair.md#several-chairs) sent four times the median node's packets, and the leader of shard 0 eleven times its bytes.
+- A node that leads nothing took 0.65 cores at 8,000 a second. The largest parts are its write-ahead log, relaying, and watching twenty buckets.
+- Just after it was founded, the cluster could not set a retention rule for 30 s. The cause is unknown.
