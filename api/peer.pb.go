@@ -2466,7 +2466,9 @@ type WitnessRequest struct {
 	Shard  uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Record uint64 `protobuf:"varint,3,opt,name=record,proto3" json:"record,omitempty"`
 	// The node also shows, with a beacon, that most nodes have its buckets. It fails if it cannot.
-	AsChair       bool `protobuf:"varint,4,opt,name=as_chair,json=asChair,proto3" json:"as_chair,omitempty"`
+	AsChair bool `protobuf:"varint,4,opt,name=as_chair,json=asChair,proto3" json:"as_chair,omitempty"`
+	// A key that is no layer's must be in each of these buckets, if there are any. The first bucket is 0.
+	Buckets       []uint32 `protobuf:"varint,5,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2529,11 +2531,20 @@ func (x *WitnessRequest) GetAsChair() bool {
 	return false
 }
 
+func (x *WitnessRequest) GetBuckets() []uint32 {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
 type WitnessResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	// From a chair: the objects' buckets have refused wrong bytes since the call began.
+	ChecksumsChecked bool `protobuf:"varint,2,opt,name=checksums_checked,json=checksumsChecked,proto3" json:"checksums_checked,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WitnessResponse) Reset() {
@@ -2569,6 +2580,13 @@ func (*WitnessResponse) Descriptor() ([]byte, []int) {
 func (x *WitnessResponse) GetFound() bool {
 	if x != nil {
 		return x.Found
+	}
+	return false
+}
+
+func (x *WitnessResponse) GetChecksumsChecked() bool {
+	if x != nil {
+		return x.ChecksumsChecked
 	}
 	return false
 }
@@ -6002,14 +6020,16 @@ const file_peer_proto_rawDesc = "" +
 	"\x13AnswerProbeResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\tR\x05value\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"m\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\x87\x01\n" +
 	"\x0eWitnessRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06record\x18\x03 \x01(\x04R\x06record\x12\x19\n" +
-	"\bas_chair\x18\x04 \x01(\bR\aasChair\"'\n" +
+	"\bas_chair\x18\x04 \x01(\bR\aasChair\x12\x18\n" +
+	"\abuckets\x18\x05 \x03(\rR\abuckets\"T\n" +
 	"\x0fWitnessResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x01(\bR\x05found\"_\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\x12+\n" +
+	"\x11checksums_checked\x18\x02 \x01(\bR\x10checksumsChecked\"_\n" +
 	"\x15ReadReferencesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06layers\x18\x02 \x03(\tR\x06layers\x12\x18\n" +

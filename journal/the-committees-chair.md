@@ -57,4 +57,29 @@ Every local test had one bucket, and we had counted a round as two HEADs for eac
 
 So those sixty nodes write 17 beacons a second, for about 16,000 HEADs, and four times that at the very worst. **That is calculated; the run has not been repeated.** A frozen chair now holds seals up until it is found silent.
 Fifteen nodes with fifteen buckets, starved on four shared cores and offered 800 references a second, served 214 before and about 735 after, in one run each.
-`TestTroubledChairsDoNotMultiplyTheBeacons` counts the beacons. Still to do: a beacon need be only in the buckets of the objects that it vouches for, and the records' witnesses share their room with the seals'.
+`TestTroubledChairsDoNotMultiplyTheBeacons` counts the beacons. The records' witnesses still share their room with the seals'.
+
+## Several chairs
+
+[On sixty quiet machines](where-the-time-goes.md#sixty-machines-with-larger-stores) the chair no longer collapsed, but it was the busiest node. At 20,000 references a second it sent 17,000 packets a second, where the median node sent 4,400.
+And the stores got 6,000 PUTs a second that were no layers, nearly all of them checksum probes: each leader sent one to each bucket for each batch.
+
+| Change | What it saves, by counting |
+|---|---|
+| The buckets are divided among one chair for every 15 nodes. | Three quarters of the chair's HEADs at sixty nodes. A batch and a round then make four times the calls. |
+| The chair's round has the checksum probe, for all its callers. | With 20 leaders and 20 buckets, 500 probes a second in place of 5,000. |
+| A beacon goes only to the buckets of its round's objects. | At 100 objects a second in 20 buckets, four fifths of the majority's HEADs. |
+| No witness is late before the node's own look has ended. | On a store that is slow for everybody, all repeated questions. |
+| A large majority has spare voters from the start, and asks the rest only after 250 ms. | It had asked all peers after 50 ms. |
+| Batches of seals are spaced further apart once 16 are in progress. | Calls and probes, while a store stalls. |
+
+A repository with one bucket still has one chair, which sends a third of its seals' HEADs.
+
+### A chair that is told no keys
+
+This was built first ([`keyless-chair.patch`](../lab/alternatives/keyless-chair.patch)). The chair only writes the beacon and polls the majority, so its work does not grow with the rate. Each node then looks for that beacon itself, after its objects.
+It does so on its newest connection, so that an older one cannot find the beacon in the original for objects that were found in a copy.
+
+It is not safe. **The evidence flows the wrong way:** the node reads what the original has, and a replica that is fed from the original has that too. Three nodes on such a replica would seal into it whenever they are quicker than the other witnesses.
+The proof needs a write, by whoever has found the objects, that the majority reads. The model `chair` has that case as `fedWithinOneRequest`, and we had taken it for the same limit in both designs. With keys it needs a chair whose address changes in mid-round.
+This was found by reading, before the patch had passed its tests. `TestChairs/AMinorityOnAReplicaThatIsFedAtOnceSealsNothingThere` now has the case.

@@ -23,11 +23,25 @@ func (c calls) AnswerProbe(ctx context.Context, req *api.AnswerProbeRequest) (*a
 
 // Witness needs no shard either.
 func (c calls) Witness(ctx context.Context, req *api.WitnessRequest) (*api.WitnessResponse, error) {
-	found, err := c.Buckets.Witness(ctx, store.Sought{Keys: req.Keys, Shard: ids.Shard(req.Shard), Record: req.Record, AsChair: req.AsChair})
+	var answer store.Vouched
+	var err error
+	if req.AsChair {
+		answer, err = c.Buckets.Chair(ctx, req.Keys)
+	} else {
+		answer.Found, err = c.Buckets.Witness(ctx, store.Sought{Keys: req.Keys, Shard: ids.Shard(req.Shard), Record: req.Record, Buckets: convert[int](req.Buckets)})
+	}
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
-	return &api.WitnessResponse{Found: found}, nil
+	return &api.WitnessResponse{Found: answer.Found, ChecksumsChecked: answer.ChecksumsChecked}, nil
+}
+
+func convert[To, From int | uint32](numbers []From) []To {
+	converted := make([]To, len(numbers))
+	for i, n := range numbers {
+		converted[i] = To(n)
+	}
+	return converted
 }
 
 // BucketPeers returns the nodes with which this one compares its buckets.
@@ -91,9 +105,18 @@ func (p *bucketPeers) AnswerProbe(ctx context.Context, url, probe string) (store
 }
 
 func (p *bucketPeers) Witness(ctx context.Context, url string, sought store.Sought) (bool, error) {
-	reply, err := p.router.peer(url).Witness(ctx, &api.WitnessRequest{Keys: sought.Keys, Shard: uint32(sought.Shard), Record: sought.Record, AsChair: sought.AsChair})
+	reply, err := p.router.peer(url).Witness(ctx, &api.WitnessRequest{Keys: sought.Keys, Shard: uint32(sought.Shard), Record: sought.Record, Buckets: convert[uint32](sought.Buckets)})
+	return reply.GetFound(), busyIfOverloaded(err)
+}
+
+func (p *bucketPeers) Chair(ctx context.Context, url string, keys []string) (store.Vouched, error) {
+	reply, err := p.router.peer(url).Witness(ctx, &api.WitnessRequest{Keys: keys, AsChair: true})
+	return store.Vouched{Found: reply.GetFound(), ChecksumsChecked: reply.GetChecksumsChecked()}, busyIfOverloaded(err)
+}
+
+func busyIfOverloaded(err error) error {
 	if api.ReasonOf(err) == api.Overloaded {
-		return false, store.ErrBusy
+		return store.ErrBusy
 	}
-	return reply.GetFound(), err
+	return err
 }

@@ -26,9 +26,11 @@ const (
 	batchPatience = 4
 	// It waits for at least this long, or a node that is short of CPU would leave its seals to the dearer path.
 	leastBatchPatience = 750 * time.Millisecond
-	// A batch costs a probe and a call to each witness. A node begins one every leastSealSpacing at
+	// A batch costs a call to each witness, and a probe unless it has a chair. A node begins one every leastSealSpacing at
 	// most, and a whole cluster one every sealSpacingPerNode, which is well within S3's limit on writes.
 	leastSealSpacing, sealSpacingPerNode = 4 * time.Millisecond, 500 * time.Microsecond
+	// usualSealBatches is how many are in progress, at the least spacing, on a store that does not stall.
+	usualSealBatches = 16
 )
 
 // A seal is one call's part of a batch.
@@ -96,10 +98,7 @@ func (l *Layers) awaitBatch(ctx context.Context, layers []schema.Layer) (_ [][]s
 func (l *Layers) verifyBatch(seals []*seal) {
 	heads := make([][][]s3.Head, len(seals))
 	probes := checksumProbes{}
-	for _, s := range seals {
-		probes.begin(l, s.layers)
-	}
-	objection := l.findBatch(seals, heads)
+	objection := l.findBatch(seals, heads, probes)
 	var b batch.Batch
 	for i, s := range seals {
 		strained := probes.apply(l, s.layers, heads[i])
@@ -109,7 +108,8 @@ func (l *Layers) verifyBatch(seals []*seal) {
 }
 
 // findBatch sets the heads of each seal whose layers it finds, and returns the witnesses' objection to those.
-func (l *Layers) findBatch(seals []*seal, heads [][][]s3.Head) (objection error) {
+// It adds a probe of each of their buckets, unless the chair has made one or there is an objection.
+func (l *Layers) findBatch(seals []*seal, heads [][][]s3.Head, probes checksumProbes) (objection error) {
 	defer panics.Recover("looking for new layers", &objection)
 	var keys []string
 	var guards []*guard
@@ -121,17 +121,23 @@ func (l *Layers) findBatch(seals []*seal, heads [][][]s3.Head) (objection error)
 			}
 		}
 	}
+	check := l.witnesses.newSealCheck(keys)
+	if !check.byBeacon {
+		probes.join(guards...)
+	}
 	asking, stopAsking := context.WithCancel(context.Background())
 	defer stopAsking()
 	early := make(chan error, 1)
+	var probedByChair bool
 	go func() {
 		var err error
 		defer func() { early <- err }()
 		defer panics.Recover("asking witnesses", &err)
-		err = l.witnesses.confirmEarly(asking, Sought{Keys: keys})
+		probedByChair, err = check.confirmEarly(asking)
 	}()
 
 	found := l.glance(keys, guards)
+	close(check.looked)
 	foundKeys := make([]string, 0, len(keys))
 	next := 0
 	for i, s := range seals {
@@ -146,6 +152,9 @@ func (l *Layers) findBatch(seals []*seal, heads [][][]s3.Head) (objection error)
 	if len(foundKeys) == len(keys) {
 		err := <-early
 		denial, _ = errors.AsType[earlyDenial](err)
+		if err == nil && !probedByChair {
+			probes.join(guards...)
+		}
 		if denial == "" {
 			return err
 		}
@@ -154,7 +163,8 @@ func (l *Layers) findBatch(seals []*seal, heads [][][]s3.Head) (objection error)
 	if len(foundKeys) == 0 {
 		return nil
 	}
-	return l.witnesses.confirmAfter(context.Background(), Sought{Keys: foundKeys}, denial)
+	probes.join(guards...)
+	return l.witnesses.confirmFound(context.Background(), foundKeys, denial)
 }
 
 // asDeclared takes the heads of some layers' objects from the start of found. It returns nil unless all agree with the rows.

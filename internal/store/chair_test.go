@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"maps"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -80,6 +81,56 @@ func TestBusyNodesShareOneChairsBeacons(t *testing.T) {
 	}
 }
 
+// startOnBuckets starts thirty nodes, which have two chairs. Each has an address of its own for the last bucket.
+func (c *comparingCluster) startOnBuckets(buckets []*distantBucket) (nodes []*comparingNode, addresses []redirected) {
+	c.names = strings.Split("abcdefghijklmnopqrstuvwxyz1234", "")
+	last := buckets[3].memoryBucket
+	c.repository = found(c.t, buckets[0], buckets[1], buckets[2], last)
+	c.twin.objects = maps.Clone(last.objects)
+	for _, name := range c.names {
+		address := newRedirected(last)
+		nodes = append(nodes, c.join(name, startNode(c.t, c.repository, buckets[0], buckets[1], buckets[2], address), false))
+		addresses = append(addresses, address)
+	}
+	time.Sleep(pollEvery / 7)
+	return nodes, addresses
+}
+
+func TestChairsDivideTheBuckets(t *testing.T) {
+	onComparingCluster(t, func(t *testing.T, c *comparingCluster) {
+		var buckets []*distantBucket
+		for range 4 {
+			buckets = append(buckets, &distantBucket{memoryBucket: newMemoryBucket()})
+		}
+		nodes, addresses := c.startOnBuckets(buckets)
+		upload := func(bucket *memoryBucket, index int) schema.Layer {
+			for {
+				if layer := nodes[0].upload(bucket); layer.ID.Bucket(4) == index {
+					return layer
+				}
+			}
+		}
+		buckets[2].beacons.Store(0)
+		sound := []schema.Layer{upload(buckets[0].memoryBucket, 0), upload(buckets[1].memoryBucket, 1)}
+		if verdicts, err := nodes[0].busily().Verify(t.Context(), sound); !verdicts[sound[0].ID] || !verdicts[sound[1].ID] {
+			t.Fatalf("the verdicts are %v: %v", verdicts, err)
+		}
+		if first, second := nodes[25].chaired.Load(), nodes[24].chaired.Load(); first != 1 || second != 1 || buckets[2].beacons.Load() > 0 {
+			t.Errorf("the chairs looked for %d and %d objects, and a bucket with none got %d beacons", first, second, buckets[2].beacons.Load())
+		}
+
+		for i, n := range nodes {
+			if i < 13 || n.name == "y" {
+				addresses[i].target.Store(c.twin)
+			} else {
+				n.delayForLayers.Store(int64(2 * time.Second))
+			}
+		}
+		nodes[0].busily().wantUnsealedBeside(upload(c.twin, 3), upload(buckets[0].memoryBucket, 0))
+		time.Sleep(compareTimeout)
+	})
+}
+
 // More beacons would make every chair later still, so a cluster that once fell behind would never catch up.
 func TestTroubledChairsDoNotMultiplyTheBeacons(t *testing.T) {
 	for name, trouble := range map[string]func(*comparingNode){
@@ -138,6 +189,19 @@ func (b *lateLooker) Create(ctx context.Context, key string, data []byte) error 
 	return err
 }
 
+// A redirectedReplica also has every object of its source, from the moment at which that is written.
+type redirectedReplica struct {
+	redirected
+	source *memoryBucket
+}
+
+func (b *redirectedReplica) Head(ctx context.Context, key string) (s3.Head, error) {
+	if head, err := b.source.Head(ctx, key); err == nil {
+		return head, nil
+	}
+	return b.redirected.Head(ctx, key)
+}
+
 // The last node is the chair.
 func TestChairs(t *testing.T) {
 	// In each case a layer that both buckets have is sealed beside the new one, so the majority's sample hides the copy.
@@ -186,9 +250,29 @@ func TestChairs(t *testing.T) {
 			address.movesTo.Store(c.twin)
 			defer address.movesTo.Store(nil) // No request may be asleep when the test ends.
 			keys := []string{chair.Key(chair.upload(c.twin).ID), chair.Key(older.ID)}
-			if found, _ := nodes[0].Witness(t.Context(), "i", Sought{Keys: keys, AsChair: true}); found {
+			if vouched, _ := nodes[0].Chair(t.Context(), "i", keys); vouched.Found {
 				t.Error("the chair vouches for a layer that is only in the copy")
 			}
+		},
+		"AMinorityOnAReplicaThatIsFedAtOnceSealsNothingThere": func(t *testing.T, c *comparingCluster) {
+			var nodes []*comparingNode
+			var replicas []*redirectedReplica
+			for _, name := range c.names {
+				replicas = append(replicas, &redirectedReplica{redirected: newRedirected(c.original), source: c.original})
+				nodes = append(nodes, c.start(name, replicas[len(nodes)]))
+			}
+			time.Sleep(pollEvery / 7)
+			for i, n := range nodes {
+				if i < 4 {
+					replicas[i].target.Store(c.twin)
+				} else {
+					n.delayForLayers.Store(int64(2 * time.Second))
+				}
+			}
+			if nodes[0].busily().sealsIn(c.twin) {
+				t.Error("a layer is sealed that is only in the copy")
+			}
+			time.Sleep(compareTimeout)
 		},
 		"AMinorityDoesNotOutvoteOneDenialWhileTheRestAreLate": func(t *testing.T, c *comparingCluster) {
 			nodes, addresses := c.startRedirectable()

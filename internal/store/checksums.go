@@ -40,7 +40,14 @@ const probesAtOnce = 8
 // begin must be called after the layers' uploads have ended.
 func (p checksumProbes) begin(l *Layers, layers []schema.Layer) {
 	for _, layer := range layers {
-		if g := l.guardOf(layer.ID); p[g] == nil {
+		p.join(l.guardOf(layer.ID))
+	}
+}
+
+// join adds a probe of each of some buckets that has none.
+func (p checksumProbes) join(guards ...*guard) {
+	for _, g := range guards {
+		if p[g] == nil {
 			most := probesAtOnce
 			if g.budget.Throttling() != nil {
 				most = 1
@@ -50,11 +57,24 @@ func (p checksumProbes) begin(l *Layers, layers []schema.Layer) {
 	}
 }
 
+// passed waits for the probes, and reports whether all have vouched for their buckets' checksums.
+func (p checksumProbes) passed() bool {
+	for _, probe := range p {
+		if <-probe.Done; probe.Err != nil {
+			return false
+		}
+	}
+	return true
+}
+
 // apply removes from the layers' heads the checksums that no probe vouches for. It fails if the
 // store has no time for probes, because reading the layers instead would only add to its load.
 func (p checksumProbes) apply(l *Layers, layers []schema.Layer, heads [][]s3.Head) (strained error) {
 	for i := range heads {
 		probe := p[l.guardOf(layers[i].ID)]
+		if probe == nil { // The chair has probed it, or the seal has failed.
+			continue
+		}
 		<-probe.Done
 		if errors.Is(probe.Err, errNoTimeForProbes) && hasChecksums(heads[i]) {
 			strained = probe.Err

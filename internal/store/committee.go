@@ -25,31 +25,31 @@ const (
 
 // witnesses asks a node's peers what they find, and remembers which of them do not answer well.
 type witnesses struct {
-	further      ration
-	beacons      *beacon.Rounds // as the chair
-	ownBeacons   *beacon.Rounds
-	beaconWrites hedge.Hedger
-	layers       *Layers
-	peers        Peers
-	doubt        func() // has the buckets compared again
+	further   ration
+	rounds    *beacon.Rounds // as the chair
+	ownRounds *beacon.Rounds
+	chairs    beacon.Chairs
+	layers    *Layers
+	peers     Peers
+	doubt     func() // has the buckets compared again
 
 	mu           sync.Mutex
 	directPaidAt time.Time // see affordsMajority
 
 	// These are by the peers' URLs, and under mu too.
-	passedOver map[string]time.Time     // until when a peer is not asked to be the chair
-	troubled   map[string]time.Time     // when a peer last did not simply agree
-	denied     map[string]time.Time     // when a peer last denied something
-	blind      map[string]time.Time     // when a peer said that it cannot look, unless it has looked since
-	speeds     map[string]*hedge.Hedger // how long a peer takes to agree
+	troubled map[string]time.Time     // when a peer last did not simply agree
+	denied   map[string]time.Time     // when a peer last denied something
+	blind    map[string]time.Time     // when a peer said that it cannot look, unless it has looked since
+	speeds   map[string]*hedge.Hedger // how long a peer takes to agree
 }
 
 func newWitnesses(layers *Layers, peers Peers, doubt func()) *witnesses {
 	w := &witnesses{
-		layers: layers, peers: peers, doubt: doubt, passedOver: map[string]time.Time{}, beaconWrites: hedge.Hedger{Rationed: true, Latency: layers.latency},
+		layers: layers, peers: peers, doubt: doubt,
 		troubled: map[string]time.Time{}, denied: map[string]time.Time{}, blind: map[string]time.Time{}, speeds: map[string]*hedge.Hedger{},
 	}
-	w.beacons, w.ownBeacons = beacon.ForChair(w), beacon.ForOneNode(w)
+	node := &beaconNode{witnesses: w, writes: hedge.Hedger{Rationed: true, Latency: layers.latency}}
+	w.rounds, w.ownRounds = beacon.ForChair(node), beacon.ForOneNode(node)
 	return w
 }
 

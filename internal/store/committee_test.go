@@ -255,5 +255,22 @@ func TestCommittees(t *testing.T) {
 
 // confirmAfresh puts a new layer to witnesses that remember no earlier denial.
 func (n *comparingNode) confirmAfresh(bucket *memoryBucket) error {
-	return newWitnesses(n.Layers, n, func() {}).confirm(n.t.Context(), Sought{Keys: []string{n.Key(n.upload(bucket).ID)}})
+	return newWitnesses(n.Layers, n, func() {}).confirmFound(n.t.Context(), []string{n.Key(n.upload(bucket).ID)}, "")
+}
+
+// A store that is slow for everybody must not get more requests for that.
+func TestNoWitnessIsLateWhileTheNodeIsStillLooking(t *testing.T) {
+	onComparingCluster(t, func(t *testing.T, c *comparingCluster) {
+		c.names = strings.Split("abcdefg", "")
+		nodes, bucket := c.startCounted(20 * time.Millisecond)
+		bucket.takes = 600 * time.Millisecond
+		for range 10 {
+			if !nodes[0].sealsIn(c.original) {
+				t.Fatal("the node seals nothing")
+			}
+		}
+		if questions := c.questions.Load(); questions > 10*3 {
+			t.Errorf("10 seals took %d questions", questions)
+		}
+	})
 }

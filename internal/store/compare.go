@@ -67,6 +67,8 @@ type Peers interface {
 	AnswerProbe(ctx context.Context, url, name string) (ProbeAnswer, error)
 	// Witness calls Layers.Witness on one of them. It returns ErrBusy if that one is overloaded.
 	Witness(ctx context.Context, url string, sought Sought) (found bool, err error)
+	// Chair calls Layers.Chair on one of them. It too may return ErrBusy.
+	Chair(ctx context.Context, url string, keys []string) (Vouched, error)
 }
 
 // A Comparison keeps a node from using buckets that the other nodes do not have.

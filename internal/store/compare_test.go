@@ -46,14 +46,16 @@ func onComparingCluster(t *testing.T, test func(*testing.T, *comparingCluster)) 
 type comparingNode struct {
 	*testNode
 	*Comparison
-	cluster *comparingCluster
-	name    string
-	frozen  atomic.Bool  // it does not answer as a witness
-	unheard atomic.Bool  // its heartbeats have stopped too
-	busy    atomic.Bool  // it refuses to be one
-	dropped atomic.Bool  // its connection is closed during the next call
-	delay   atomic.Int64 // how long it takes to look, as a time.Duration
-	cutFrom sync.Map     // the names of the witnesses that it cannot reach
+	cluster        *comparingCluster
+	name           string
+	frozen         atomic.Bool  // it does not answer as a witness
+	unheard        atomic.Bool  // its heartbeats have stopped too
+	busy           atomic.Bool  // it refuses to be one
+	dropped        atomic.Bool  // its connection is closed during the next call
+	delay          atomic.Int64 // how long it takes to look, as a time.Duration
+	delayForLayers atomic.Int64 // what it adds to that unless it looks for a beacon
+	chaired        atomic.Int64 // how many objects it has been asked to vouch for
+	cutFrom        sync.Map     // the names of the witnesses that it cannot reach
 }
 
 func (n *comparingNode) Self() string { return n.name }
@@ -87,26 +89,45 @@ func (n *comparingNode) setStopped(stopped bool) {
 }
 
 func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought) (bool, error) {
+	peer, err := n.reach(ctx, name)
+	if err != nil {
+		return false, err
+	}
+	if len(sought.Buckets) == 0 {
+		clock.Sleep(ctx, time.Duration(peer.delayForLayers.Load()))
+	}
+	found, err := peer.Layers.Witness(ctx, sought)
+	return found, cmp.Or(ctx.Err(), err) // An answer that is too late does not arrive.
+}
+
+func (n *comparingNode) Chair(ctx context.Context, name string, keys []string) (Vouched, error) {
+	peer, err := n.reach(ctx, name)
+	if err != nil {
+		return Vouched{}, err
+	}
+	peer.chaired.Add(int64(len(keys)))
+	vouched, err := peer.Layers.Chair(ctx, keys)
+	return vouched, cmp.Or(ctx.Err(), err)
+}
+
+// reach applies the faults of a peer, and of the way to it.
+func (n *comparingNode) reach(ctx context.Context, name string) (*comparingNode, error) {
 	n.cluster.questions.Add(1)
-	peer, running := n.cluster.running.Load(name)
-	if _, cut := n.cutFrom.Load(name); cut || !running {
-		return false, errDown
-	}
-	if peer.(*comparingNode).dropped.Swap(false) {
-		return false, errDown
-	}
-	if peer.(*comparingNode).frozen.Load() {
+	known, _ := n.cluster.running.Load(name)
+	peer, running := known.(*comparingNode)
+	switch _, cut := n.cutFrom.Load(name); {
+	case cut, !running, peer.dropped.Swap(false):
+		return nil, errDown
+	case peer.frozen.Load():
 		<-ctx.Done()
-		return false, ctx.Err()
+		return nil, ctx.Err()
+	case peer.busy.Load():
+		return nil, ErrBusy
 	}
-	if peer.(*comparingNode).busy.Load() {
-		return false, ErrBusy
-	}
-	if delay := peer.(*comparingNode).delay.Load(); delay > 0 {
+	if delay := peer.delay.Load(); delay > 0 {
 		clock.Sleep(ctx, time.Duration(delay))
 	}
-	found, err := peer.(*comparingNode).Layers.Witness(ctx, sought)
-	return found, cmp.Or(ctx.Err(), err) // An answer that is too late does not arrive.
+	return peer, nil
 }
 
 // start starts a node, or restarts it, and gives all nodes time to compare.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -44,6 +45,8 @@ type poll struct {
 	sought    Sought
 	// early says that this node has yet to find the objects itself. A denial then means nothing, because they may never have been uploaded.
 	early     atomic.Bool
+	looked    <-chan struct{} // nil unless this node is still looking
+	lateAfter atomic.Int64    // how long a witness may take without counting as troubled
 	listening context.Context
 	answers   chan testimony
 
@@ -55,49 +58,41 @@ type poll struct {
 
 // confirm returns nil once enough peers have found something. If too few can look, it is enough
 // that no more of them deny it than have found it. A peer that is busy or late is at work, so the caller must try again
-// when it has time to look. A nil witnesses has no peers.
+// when it has time to look. A nil witnesses has no peers. Seals need more than this (sealCheck).
 func (w *witnesses) confirm(ctx context.Context, sought Sought) error {
-	return w.confirmAfter(ctx, sought, "")
-}
-
-// confirmAfter is confirm, but begins with the witness of an early denial.
-func (w *witnesses) confirmAfter(ctx context.Context, sought Sought, denial earlyDenial) error {
 	if w == nil {
 		return nil
 	}
-	newPoll := func() *poll {
-		p := &poll{committee: w.choose(), witnesses: w, sought: sought}
-		if i := slices.Index(p.unasked, string(denial)); i >= 0 {
-			p.unasked = slices.Insert(slices.Delete(p.unasked, i, i+1), 0, string(denial))
-		}
-		return p
-	}
-	if isForSeal := sought.Record == 0; isForSeal {
-		return w.confirmSeal(ctx, newPoll)
-	}
-	return newPoll().run(ctx)
+	return w.newPoll(sought).run(ctx)
 }
 
-// confirmEarly is confirm for objects that this node is still looking for, which saves a round trip to the store.
-// After an earlyDenial, or if this node does not find them all, the caller must ask again.
-func (w *witnesses) confirmEarly(ctx context.Context, sought Sought) error {
-	if w == nil {
-		return nil
-	}
-	return w.confirmSeal(ctx, func() *poll {
-		p := &poll{committee: w.choose(), witnesses: w, sought: sought}
-		p.early.Store(true)
-		return p
-	})
+func (w *witnesses) newPoll(sought Sought) *poll {
+	p := &poll{committee: w.choose(), witnesses: w, sought: sought}
+	p.lateAfter.Store(int64(min(p.delay, witnessLate)))
+	return p
 }
 
-// countOn takes a peer's agreement for granted. The poll's outcome counts only if that peer does agree.
-func (p *poll) countOn(url string) {
-	i := slices.Index(p.unasked, url)
-	if i < 0 {
+func (p *poll) askFirst(url string) {
+	if i := slices.Index(p.unasked, url); i >= 0 {
+		p.unasked = slices.Insert(slices.Delete(p.unasked, i, i+1), 0, url)
+	}
+}
+
+// beginBefore makes the poll one that runs beside this node's own look, which closes a channel when it ends.
+// No witness is late before then. So a store that is slow for everybody gets no further requests.
+func (p *poll) beginBefore(looked <-chan struct{}) {
+	p.early.Store(true)
+	p.looked = looked
+	p.lateAfter.Store(math.MaxInt64)
+}
+
+// countOn takes the agreement of one witness for granted, whose part some chairs divide among them.
+// The poll's outcome counts only if they all agree. This node is no witness of its own, so then the committee stays whole.
+func (p *poll) countOn(chairs []string) {
+	if slices.Contains(chairs, p.witnesses.peers.Self()) {
 		return
 	}
-	p.unasked = slices.Delete(p.unasked, i, i+1)
+	p.unasked = slices.DeleteFunc(p.unasked, func(url string) bool { return slices.Contains(chairs, url) })
 	p.first--
 	if p.spares > 0 {
 		p.spares--
@@ -105,7 +100,7 @@ func (p *poll) countOn(url string) {
 		p.first--
 	}
 	p.found++
-	p.foundElsewhere = p.isElsewhere(url)
+	p.foundElsewhere = !slices.ContainsFunc(chairs, func(url string) bool { return !p.isElsewhere(url) })
 }
 
 func (p *poll) run(ctx context.Context) error {
@@ -153,12 +148,17 @@ func (p *poll) hasEnough() bool {
 
 // collect asks peers until enough have agreed, or all have had their time.
 func (p *poll) collect(ctx context.Context) error {
+	began := time.Now()
 	late := time.NewTimer(p.delay)
 	defer late.Stop()
 	// The waits are counted in ticks, so that a pause of this node does not use up its witnesses' time.
 	ticker := time.NewTicker(witnessLate)
 	defer ticker.Stop()
 	var waited, waitedForAll time.Duration
+	if p.looked != nil {
+		late.Stop()
+		ticker.Stop()
+	}
 	p.ask(p.first)
 	for !p.hasEnough() && len(p.awaited)+len(p.unasked) > 0 && waitedForAll <= p.witnesses.timeout() {
 		select {
@@ -167,6 +167,12 @@ func (p *poll) collect(ctx context.Context) error {
 				return earlyDenial(answer.url)
 			}
 			p.count(answer)
+		case <-p.looked:
+			p.looked, waited = nil, time.Since(began)
+			allowed := waited + min(waited, witnessLate)
+			p.lateAfter.Store(int64(max(min(p.delay, witnessLate), allowed)))
+			late.Reset(max(p.delay, allowed) - waited)
+			ticker.Reset(witnessLate)
 		case <-late.C:
 			p.hedge()
 		case <-ticker.C:
@@ -259,7 +265,7 @@ func (p *poll) question(url string) (answer testimony) {
 	}
 	blameless := answer.denies() || p.listening.Err() != nil
 	if !blameless || !p.early.Load() {
-		p.witnesses.note(answer, time.Since(began), min(p.delay, witnessLate))
+		p.witnesses.note(answer, time.Since(began), time.Duration(p.lateAfter.Load()))
 	}
 	return answer
 }

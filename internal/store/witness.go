@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store/beacon"
-	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -33,8 +30,8 @@ type Sought struct {
 	Keys   []string
 	Shard  ids.Shard
 	Record uint64
-	// AsChair has the witness also show that most nodes have the buckets in which it finds the keys.
-	AsChair bool
+	// Buckets, if there are any, are where to look for a key that is no layer's, and so a beacon's.
+	Buckets []int
 }
 
 // inLog is the Record of a Sought whose keys are those of the shard's log, which may be in any bucket.
@@ -50,7 +47,7 @@ func (l *Layers) confirmLayers(ctx context.Context, layers []schema.Layer, answe
 	}
 	var err error
 	for some := range slices.Chunk(keys, maxSought) {
-		err = l.witnesses.confirm(ctx, Sought{Keys: some})
+		err = l.witnesses.confirmFound(ctx, some, "")
 		if err != nil {
 			break
 		}
@@ -78,20 +75,14 @@ func (l *Layers) ConfirmRecord(ctx context.Context, shard ids.Shard, number uint
 // Witness reports whether this node's buckets have what a peer has found in its own. It fails
 // if this node cannot tell, or does not take its buckets for the right ones.
 func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ error) {
-	if err := errors.Join(l.mayUseLayers(), l.Unusable()); err != nil {
+	if err := errors.Join(l.mayUseLayers(), l.Unusable(), l.checkBuckets(sought.Buckets)); err != nil {
 		return false, err
 	}
 	if sought.Record != 0 && len(sought.Keys) == 0 {
 		return l.hasRecord(ctx, sought.Shard, sought.Record)
 	}
-	look := func() error { return l.findAll(ctx, sought) }
-	var err error
-	if sought.AsChair && len(sought.Keys) > 0 && l.witnesses != nil {
-		err = l.witnesses.beacons.Vouch(ctx, sought.Keys[len(sought.Keys)-1], look)
-	} else {
-		err = look()
-	}
-	if errors.Is(err, s3.ErrMissing) && !errors.Is(err, beacon.ErrUnwritten) {
+	err := l.findAll(ctx, sought)
+	if errors.Is(err, s3.ErrMissing) {
 		return false, nil
 	}
 	return err == nil, err
@@ -106,14 +97,16 @@ func (l *Layers) findAll(ctx context.Context, sought Sought) error {
 	var keys []string
 	var guards []*guard
 	for _, key := range sought.Keys {
-		places := []*guard{own}
-		if id, isLayer := l.repository.ParseKey(key); isLayer {
-			places[0] = l.guardOf(id)
-		} else if isBeacon := strings.HasPrefix(key, probe.Prefix); isBeacon {
-			places = l.guards
-		}
-		for _, g := range places {
-			keys, guards = append(keys, key), append(guards, g)
+		id, isLayer := l.repository.ParseKey(key)
+		switch {
+		case isLayer:
+			keys, guards = append(keys, key), append(guards, l.guardOf(id))
+		case len(sought.Buckets) == 0:
+			keys, guards = append(keys, key), append(guards, own)
+		default:
+			for _, b := range sought.Buckets {
+				keys, guards = append(keys, key), append(guards, l.guards[b])
+			}
 		}
 	}
 	// A 404 takes longer than a find, and an answer that comes too late stops nothing. So the first one ends the search.

@@ -16,6 +16,9 @@ const (
 	Spacing = 10 * time.Millisecond
 	// MaxBatch is the most items in one batch. Further ones get batches of their own, at the same time.
 	MaxBatch = 256
+
+	// These bound what Batcher.Usual adds to a wait.
+	mostDoublings, mostDoubled = 6, 4 * time.Second
 )
 
 // A Batcher passes items to a function in batches. An item that comes alone does not wait, and no batch waits
@@ -29,6 +32,9 @@ type Batcher[T any] struct {
 	Spacing func() time.Duration
 	// IsDear says that a batch costs the same whatever its size. The spacing then always holds, and MaxBatch does not.
 	IsDear bool
+	// Usual, if set, is how many batches may be in progress before each further one doubles the spacing. Batches that
+	// are held up then become larger and fewer, in place of piling up.
+	Usual int
 
 	mu      sync.Mutex
 	waiting []T
@@ -56,6 +62,9 @@ func (b *Batcher[T]) beginAfterSpacing() {
 	spacing := cmp.Or(b.Every, max(Spacing, 2*batch.NodeTempo.Beat(time.Now())))
 	if b.Spacing != nil {
 		spacing = b.Spacing()
+	}
+	if b.Usual > 0 && b.running > b.Usual {
+		spacing = max(spacing, min(spacing<<min(b.running-b.Usual, mostDoublings), mostDoubled))
 	}
 	if wait := spacing - time.Since(b.began); wait > 0 {
 		time.AfterFunc(wait, b.begin)

@@ -1,6 +1,6 @@
 // Package beacon shows that most nodes have the buckets in which this node has found some new objects (I15).
 //
-// A beacon is a small object that the node writes to each bucket after those objects were uploaded. If most nodes find it,
+// A beacon is a small object that the node writes to those buckets after those objects were uploaded. If most nodes find it,
 // the buckets were no copy when it was written. No layer can stand in for a beacon, since it may be older than the copy,
 // or in another bucket. One round serves all who wait, so the cost depends on neither the rate of seals nor the number of nodes.
 //
@@ -11,7 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/gather"
@@ -24,8 +24,8 @@ const (
 	spacingPerNode, spacingPerBucket = 500 * time.Microsecond, 2 * time.Millisecond
 	// A seal must not wait for its round for longer than its call may last.
 	leastSpacing, mostSpacing = 10 * time.Millisecond, 4 * time.Second
-	// Each round in progress beyond usualRounds doubles the spacing, so that they do not pile up on a store that stalls.
-	usualRounds, mostDoublings = 6, 6
+	// usualRounds is how many rounds are in progress, at the least spacing, on a store that does not stall.
+	usualRounds = 6
 )
 
 var (
@@ -37,12 +37,14 @@ var (
 
 // A Cluster is the buckets and the peers of one node.
 type Cluster interface {
-	// WriteBeacon writes a new beacon to each bucket, and sees to it that it is deleted later.
-	WriteBeacon() (key string, err error)
-	// FindBeacon fails unless this node finds a beacon in each bucket.
-	FindBeacon(key string) error
-	// AskMajority fails if most nodes do not find some objects.
-	AskMajority(ctx context.Context, keys []string) error
+	// WriteBeacon writes a new beacon, and sees to it that it is deleted later.
+	WriteBeacon(buckets []int) (key string, err error)
+	// ProbeChecksums begins to test that some buckets refuse wrong bytes. The function that it returns waits for the outcome.
+	ProbeChecksums(buckets []int) (passed func() bool)
+	// FindBeacon fails unless this node finds a beacon.
+	FindBeacon(key string, buckets []int) error
+	// AskMajority fails if most nodes do not find a beacon and one object.
+	AskMajority(key string, buckets []int, sample string) error
 	// Size returns how many nodes and buckets there are.
 	Size() (nodes, buckets int)
 }
@@ -51,23 +53,36 @@ type Cluster interface {
 type Rounds struct {
 	cluster Cluster
 	claims  gather.Batcher[*claim]
-	running atomic.Int32
 
 	forOneNode bool
 }
 
+// A Claim is about some objects whose uploads have ended.
+type Claim struct {
+	Buckets []int
+	// Sample is the key of one of the objects.
+	Sample string
+	// Look fails unless this node finds them all.
+	Look func() error
+}
+
 // A claim is one caller's part in a round.
 type claim struct {
-	sample  string
+	Claim
 	looked  chan struct{}
 	found   bool // it is set before looked is closed
-	outcome chan error
+	outcome chan outcome
+}
+
+type outcome struct {
+	checksumsChecked bool
+	err              error
 }
 
 // ForChair returns rounds that serve a whole cluster.
 func ForChair(cluster Cluster) *Rounds {
 	r := &Rounds{cluster: cluster}
-	r.claims = gather.Batcher[*claim]{Run: r.run, Spacing: r.spacing, IsDear: true}
+	r.claims = gather.Batcher[*claim]{Run: r.run, Spacing: r.spacing, IsDear: true, Usual: usualRounds}
 	return r
 }
 
@@ -84,53 +99,62 @@ func (r *Rounds) spacing() time.Duration {
 	if r.forOneNode {
 		spacing *= time.Duration(nodes)
 	}
-	return min(spacing<<min(max(r.running.Load()-usualRounds, 0), mostDoublings), mostSpacing)
+	return min(spacing, mostSpacing)
 }
 
-// Vouch calls look, which must fail unless this node finds some objects whose uploads have ended. The sample is the key
-// of one of those. Vouch returns nil once most nodes have shown that they have the same buckets. The beacon is written during the look.
-func (r *Rounds) Vouch(ctx context.Context, sample string, look func() error) error {
-	c := &claim{sample: sample, looked: make(chan struct{}), outcome: make(chan error, 1)}
+// Vouch returns nil once this node has found the objects, and most nodes have shown that they have the same buckets. The beacon is
+// written during the look. The round also tries those buckets with wrong bytes, which spares each caller a probe of its own.
+func (r *Rounds) Vouch(ctx context.Context, objects Claim) (checksumsChecked bool, _ error) {
+	c := &claim{Claim: objects, looked: make(chan struct{}), outcome: make(chan outcome, 1)}
 	r.claims.Add(c)
-	err := look()
+	err := c.Look()
 	c.found = err == nil
 	close(c.looked)
 	if err != nil {
-		return err
+		return false, err
 	}
 	for {
 		select {
-		case err := <-c.outcome:
-			if !errors.Is(err, errMissedRound) {
-				return err
+		case o := <-c.outcome:
+			if !errors.Is(o.err, errMissedRound) {
+				return o.checksumsChecked, o.err
 			}
 			r.claims.Add(c)
 		case <-ctx.Done():
-			return fmt.Errorf("most other nodes have yet to look in their buckets: %w", ctx.Err())
+			return false, fmt.Errorf("most other nodes have yet to look in their buckets: %w", ctx.Err())
 		}
 	}
 }
 
 func (r *Rounds) run(claims []*claim) {
-	r.running.Add(1)
-	defer r.running.Add(-1)
-	var err error
+	var o outcome
 	defer func() {
 		for _, c := range claims {
-			c.outcome <- err
+			c.outcome <- o
 		}
 	}()
-	defer panics.Recover("a round of beacons", &err)
+	defer panics.Recover("a round of beacons", &o.err)
+	buckets := bucketsOf(claims)
+	checksumsPassed := r.cluster.ProbeChecksums(buckets)
 	began := time.Now()
-	key, err := r.cluster.WriteBeacon()
+	key, err := r.cluster.WriteBeacon(buckets)
 	if err != nil {
-		err = fmt.Errorf("%w: %w", ErrUnwritten, err)
+		o.err = fmt.Errorf("%w: %w", ErrUnwritten, err)
 		return
 	}
 	claims = foundWithin(time.Since(began)/4, claims)
 	if len(claims) > 0 {
-		err = r.poll(key, claims[len(claims)-1].sample)
+		o.err = r.poll(key, bucketsOf(claims), claims[len(claims)-1].Sample)
+		o.checksumsChecked = o.err == nil && checksumsPassed()
 	}
+}
+
+func bucketsOf(claims []*claim) (buckets []int) {
+	for _, c := range claims {
+		buckets = append(buckets, c.Buckets...)
+	}
+	slices.Sort(buckets)
+	return slices.Compact(buckets)
 }
 
 // foundWithin returns the claims whose looks succeed in time, and dismisses the others. One slow look must not hold up a whole cluster's seals.
@@ -147,7 +171,7 @@ func foundWithin(patience time.Duration, claims []*claim) (found []*claim) {
 		if c.isFound() {
 			found = append(found, c)
 		} else {
-			c.outcome <- errMissedRound
+			c.outcome <- outcome{err: errMissedRound}
 		}
 	}
 	return found
@@ -164,15 +188,15 @@ func (c *claim) isFound() bool {
 
 // poll has this node look for its beacon too, in case its address changed between the write and the looks.
 // The majority also looks for one of the objects, since the beacon may have gone over an old connection, which still leads to the original.
-func (r *Rounds) poll(beacon, sample string) error {
+func (r *Rounds) poll(beacon string, buckets []int, sample string) error {
 	own := make(chan error, 1)
 	go func() {
 		var err error
 		defer func() { own <- err }()
 		defer panics.Recover("looking for a beacon", &err)
-		err = r.cluster.FindBeacon(beacon)
+		err = r.cluster.FindBeacon(beacon, buckets)
 	}()
-	if err := r.cluster.AskMajority(context.Background(), []string{sample, beacon}); err != nil {
+	if err := r.cluster.AskMajority(beacon, buckets, sample); err != nil {
 		return err
 	}
 	return <-own
