@@ -412,12 +412,17 @@ func (tx *Tx) Seal(head ids.Layer, verdicts Verdicts) error {
 		if !intact {
 			return schema.LayerNotSealed
 		}
-		l.State = schema.Sealed
-		l.SealStamp = tx.Stamp()
-		policy.CountSealing(&tx.Tx, &l)
-		tx.PutLayer(l)
+		tx.SealRow(l)
 	}
 	return nil
+}
+
+// SealRow seals an open layer whose parent is sealed. The caller has checked its object, or records it as missing.
+func (tx *Tx) SealRow(l schema.Layer) {
+	l.State = schema.Sealed
+	l.SealStamp = tx.Stamp()
+	policy.CountSealing(&tx.Tx, &l)
+	tx.PutLayer(l)
 }
 
 // markHeld writes the reference by which a hold keeps its layer. If the hold has an encryption

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 
 	"github.com/tidemark/tidemark/internal/catalog/policy"
@@ -36,10 +37,21 @@ type Publish struct {
 	Hearsay
 }
 
+func (tx *Tx) newSnapshot(req Publish) schema.Snapshot {
+	return schema.Snapshot{Head: req.Head, Namespace: req.Namespace, Labels: req.Labels, PublishedBy: tx.Actor, Token: req.Token}
+}
+
+func (req *Publish) publication() policy.Publication {
+	return policy.Publication{
+		Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined, Marks: req.Marks, Created: req.Created,
+		TTL: req.TTL, After: req.After, Origin: req.Origin, BeganConfirmed: req.BeganConfirmed, Holdings: req.Holdings, CopyOf: req.CopyOf,
+	}
+}
+
 // Publish seals the head if need be, and makes a snapshot of it. The snapshot is a reference, so
 // the chain stays after the uploader has released its hold.
 func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
-	s := schema.Snapshot{Head: req.Head, Namespace: req.Namespace, Labels: req.Labels, PublishedBy: tx.Actor, Token: req.Token}
+	s := tx.newSnapshot(req)
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err
@@ -57,11 +69,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		if err := cmp.Or(tx.RequireIntact(req.Head, req.Hearsay), tx.MayIssue()); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		publication := policy.Publication{
-			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined, Marks: req.Marks, Created: req.Created,
-			TTL: req.TTL, After: req.After, Origin: req.Origin, BeganConfirmed: req.BeganConfirmed, Holdings: req.Holdings, CopyOf: req.CopyOf,
-		}
-		if err := policy.AdmitSnapshot(&tx.Tx, &s, publication); err != nil {
+		if err := policy.AdmitSnapshot(&tx.Tx, &s, req.publication()); err != nil {
 			return schema.TokenRecord{}, err
 		}
 		serial := tx.NewID()
@@ -79,6 +87,9 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 	}
 	if rec.Outcome != schema.OutcomePublished {
 		return schema.Snapshot{}, schema.TokenMismatch
+	}
+	if finding, _ := tx.FindingIn(tx.State, req.Head); finding.NeverFound { // A recovery has finished its intent (T3).
+		return schema.Snapshot{}, fmt.Errorf("layer %v: %w", finding.Layer, schema.ErrMissing)
 	}
 	today, gone := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: rec.Serial})
 	if gone == nil {

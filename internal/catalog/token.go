@@ -104,8 +104,7 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 		return rec, schema.UnknownHolder
 	}
 	if req.Holder.Number != schema.LinkHolder { // Only hosts are independent witnesses of the time.
-		noteTokenTime(&tx.State.HorizonPace, req.Token.UnixMilli()-tx.Env.Uptime)
-		policy.CompareClocks(&tx.Tx, req.Token)
+		tx.noteCallersClock(req.Token)
 	}
 	err = req.Denied
 	if err == nil {
@@ -168,6 +167,11 @@ func (tx *Tx) findRecord(req Request, rec *schema.TokenRecord) (id schema.Record
 		}
 	}
 	return further, false, nil
+}
+
+func (tx *Tx) noteCallersClock(token ids.Token) {
+	noteTokenTime(&tx.State.HorizonPace, token.UnixMilli()-tx.Env.Uptime)
+	policy.CompareClocks(&tx.Tx, token)
 }
 
 // noteTokenTime keeps the earliest of the callers' claims about the time at uptime 0.

@@ -48,6 +48,7 @@ type commit struct {
 	state     schema.State // zero if the commit left it as it was
 	snapshots map[uint64]*snapshotWrites
 	hosts     []Event
+	intended  map[ids.Token]bool // the publishes whose intents it has ended
 }
 
 type snapshotWrites struct {
@@ -82,6 +83,11 @@ func (c *commit) note(op engine.Op, rawKey, value []byte) error {
 		c.snapshot(key.LastSerial()).indexed = true
 	case key[0] == schema.TableRenaming:
 		c.snapshot(key.LastSerial()).renaming = true
+	case key[0] == schema.TableIntendedToken && op == engine.Delete:
+		if c.intended == nil {
+			c.intended = map[ids.Token]bool{}
+		}
+		c.intended[key.TokenAt(1)] = true
 	case op == engine.Put:
 		return c.notePut(key, value)
 	}
@@ -138,6 +144,9 @@ func (c *commit) events() ([]Event, error) {
 		some, err := c.snapshots[serial].events(ids.Snapshot{Shard: c.shard, Serial: serial})
 		if err != nil {
 			return nil, err
+		}
+		if len(some) > 0 && some[0].ifNew && c.intended[some[0].Snapshot.Token] { // An earlier commit has issued its ID.
+			some[0].ifNew = false
 		}
 		all = append(all, some...)
 	}

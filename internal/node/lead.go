@@ -91,6 +91,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			ID: id, Arbiter: loop, Owner: owner, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
 			ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), EngineGroup: engine.Group(rows.Term()), Announce: owner.EnsureRecord,
 			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide,
+			StoreIsDistant: n.layers.IsDistant, Submit: loop.Submit,
 			Batches: n.batches, Sleep: clock.Sleep, Rest: settings.Rest,
 		},
 		Loop: loop, Owner: owner,

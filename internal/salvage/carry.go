@@ -269,6 +269,7 @@ func (r *run) catalog(at time.Time) mend.Catalog {
 	}
 	for _, s := range r.shards {
 		found := mend.Shard{Rows: s.chosen.Rows, Ends: s.ends, FirstSerial: s.firstSerial, Absent: s.absent}
+		found.EndsEarly = r.Mirror != nil || !r.To.IsZero() && s.chosen.At != s.latest().At
 		if s.newest != nil {
 			found.Newest = s.newest.Rows
 			found.FromDisk = r.To.IsZero()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/intent"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -116,10 +117,11 @@ func eachSealed(s *shard, visit func([]schema.Layer) error) error {
 
 func (r *run) findAbsent(ctx context.Context, s *shard, sizes *scratch.Table) error {
 	s.absent = r.space.NewTable()
-	listing := schema.NewView(s.id, sizes)
+	rows, listing := schema.NewView(s.id, s.chosen.Rows), schema.NewView(s.id, sizes)
+	r.askAbout(ctx, s, intent.Layers(rows, intent.All(rows))) // The salvage may seal those.
 	return eachSealed(s, func(layers []schema.Layer) error {
 		r.askAbout(ctx, s, slices.DeleteFunc(layers, func(l schema.Layer) bool { return isListedWhole(listing, l) }))
-		return errors.Join(ctx.Err(), listing.Err())
+		return errors.Join(ctx.Err(), rows.Err(), listing.Err())
 	})
 }
 

@@ -30,8 +30,11 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 		s.noteForeignLosses(tx)
 		return tx.State.Ready, nil
 	})
-	if ready || err != nil {
+	if err != nil {
 		return err
+	}
+	if ready {
+		return s.endIntents(ctx)
 	}
 	if s.ID == 0 {
 		secret := rand.Text()

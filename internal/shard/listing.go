@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/intent"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -95,8 +96,12 @@ func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query na
 	if req.GetTrashed() {
 		return s.trashReply(view, query, req.Sizes)
 	}
+	settled := intent.SettledBelow(view.View)
 	snapshots, token := find(view.View, query)
 	reply := &api.ListSnapshotsResponse{NextPageToken: token}
+	if n := len(snapshots); token != "" || n > 0 && snapshots[n-1].ID.Serial >= settled {
+		reply.SettledThrough = ids.Snapshot{Shard: s.ID, Serial: settled - 1}.String()
+	}
 	state := view.State()
 	if req.GetOnlyIfIntact() {
 		if err := s.checkIntact(state); err != nil {

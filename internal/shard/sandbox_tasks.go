@@ -35,6 +35,7 @@ func (s *Shard) SandboxTasks(now func(context.Context) (int64, error), tokenWind
 			}
 			return 0, err
 		}},
+		{Name: "drop abandoned intents of checkpoints", Step: s.dropAbandonedIntents},
 		{Name: "drop the pointers to deleted sandboxes", Step: func(ctx context.Context) (_ time.Duration, err error) {
 			pointer, err = s.dropPointers(ctx, pointer)
 			if pointer == "" {

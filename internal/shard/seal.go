@@ -75,6 +75,8 @@ type sealing struct {
 	next    batch.Step
 	turn    *fair.Turn
 	awaited atomic.Int32
+	// alongside, if set, starts one more thing to wait for, which calls answered.
+	alongside func(*batch.Batch)
 	// unclear says that some answer was not a plain yes. The call then has yet to gather, and to decide.
 	unclear atomic.Bool
 }
@@ -128,6 +130,10 @@ func (c *sealing) StartGather(b *batch.Batch, next batch.Step) bool {
 	}
 	c.next = next
 	c.awaited.Store(int32(1 + len(foreign)))
+	if c.alongside != nil {
+		c.awaited.Add(1)
+		c.alongside(b)
+	}
 	for _, part := range foreign {
 		s.startAskingAboutLosses(part, func(b *batch.Batch, lost bool) { c.answered(b, !lost) })
 	}

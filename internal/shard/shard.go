@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/allclear"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -75,6 +76,10 @@ type Shard struct {
 	Healthy func() bool
 	// StoreStrain is store.Layers.Strain. It may be nil.
 	StoreStrain func() error
+	// StoreIsDistant reports whether checkpoints should have intents. It may be nil.
+	StoreIsDistant func() bool
+	// Submit is arbiter.Loop.Submit. Without it, a checkpoint in a batch has no intent.
+	Submit func(*batch.Batch, arbiter.Request)
 	// HostOf returns the host of a holder, from the node's own copy of the list. If it is nil, no
 	// host is charged for uploads.
 	HostOf func(ctx context.Context, holder uint32) string

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/intent"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/grants"
@@ -24,6 +25,7 @@ type publishCall struct {
 	publish   catalog.Publish
 	publisher string
 	admitted  turns
+	intended  uint64 // the serial in its intent, or 0
 	snapshot  schema.Snapshot
 }
 
@@ -103,6 +105,10 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, r
 func (c *publishCall) decidePublish(tx *catalog.Tx, found findings) (err error) {
 	tx.Actor = c.publisher
 	c.publish.SaidToBeLost = found.saidToBeLost
+	if c.intended != 0 {
+		c.snapshot, err = intent.Publish(tx, c.publish, c.intended, found.verdicts)
+		return err
+	}
 	c.snapshot, err = tx.Publish(c.publish, found.verdicts)
 	return err
 }

@@ -213,7 +213,7 @@ func (w *world) resumeCollector(shard ids.Shard) clientCall {
 func (w *world) check(shard ids.Shard) clientCall {
 	return clientCall{shard, saying("Check"), func(n *node, _ moment) error {
 		report, err := n.collector.Check(context.Background())
-		if report.GetProblemCount() > 0 && !w.bucket.lied {
+		if int(report.GetProblemCount()) > w.countNeverFound(report.GetProblems()) && !w.bucket.lied {
 			w.breach("alarm raised: Check found %q", report.Problems)
 		}
 		return err

@@ -28,6 +28,8 @@ type ownershipChecker struct {
 	byRecord map[string]*commit       // what named has found
 	owners   [maxShards]*shardHistory // the last to have written each head, other than by a claim
 
+	neverFound []ids.Layer // those that a cold start has sealed for an intent, and has recorded as missing
+
 	// After a salvage, the operator gives up every object that is unaccounted for, and then resumes deletion.
 	salvaged, awaitsResume bool
 	givenUp                map[string]bool // objects and references
@@ -131,6 +133,7 @@ func (r *ownershipChecker) committed(c *shardHistory, before version, keys []str
 			r.layerWritten(c, was, is, lastSerial(key))
 		}
 	}
+	intended := r.intentsWritten(c, was, is)
 	for _, key := range keys {
 		switch key[0] {
 		case 'O':
@@ -139,7 +142,9 @@ func (r *ownershipChecker) committed(c *shardHistory, before version, keys []str
 			epoch := key[1 : len(key)-1]
 			r.prepared[epoch] = append(r.prepared[epoch], preparation{number, this})
 		case 's':
-			r.snapshotWritten(c, was, is, ids.Snapshot{Shard: c.id, Serial: lastSerial(key)})
+			if id := (ids.Snapshot{Shard: c.id, Serial: lastSerial(key)}); !slices.Contains(intended, id) {
+				r.snapshotWritten(c, was, is, id)
+			}
 		case 'H':
 			r.holdWritten(c, was, is, ids.Hold{Shard: c.id, Holder: binary.BigEndian.Uint32([]byte(key[1:])), Serial: lastSerial(key)})
 		case schema.TableToken:

@@ -171,6 +171,7 @@ func (n *node) start() (err error) {
 		RandomBelow: func(bound uint64) uint64 { return oneOf(w, 0, 0, 0, w.rand.Uint64N(bound)) },
 	})
 	n.Owner = n.owner
+	n.StoreIsDistant = func() bool { return w.chance(0.9) }
 	n.Announce = n.owner.EnsureRecord
 	n.HostOf = func(_ context.Context, holder uint32) string { return fmt.Sprint("host", holder%3) }
 	n.collector = &collector.Collector{

@@ -142,13 +142,14 @@ func (w *world) publishCheckpoint(o *opening, sequence uint64, head *layer) clie
 	c := w.sandboxChecker
 	c.advanceAsked(o.box, sequence)
 	req := &api.PublishRequest{
-		Holder: o.holder.name, Head: head.name, Namespace: sandboxNamespace,
+		Holder: o.holder.name, Head: head.name, Namespace: sandboxNamespace, Uploaded: true,
 		Checkpoint: &api.SandboxCheckpoint{Sandbox: o.box.id, Generation: o.generation, ExpectedSequence: sequence},
 	}
 	what := fmt.Sprintf("a checkpoint of %s after %d, by generation %d", o.box.id, sequence, o.generation)
 	return w.underToken(head.id.Shard, &req.Token, what, func(n *node, arrived moment) (string, error) {
 		reply, err := n.Publish(context.Background(), req)
 		if err == nil {
+			w.checkAnsweredCheckpoint(reply.Snapshot, head)
 			c.checkpointed(o, &boxCheckpoint{token: req.Token, sequence: sequence + 1, layer: head}, reply.Snapshot, arrived)
 		} else {
 			c.checkpointRefused(o, err)

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/intent"
 	"github.com/tidemark/tidemark/internal/catalog/migrate"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
@@ -33,6 +34,8 @@ type Shard struct {
 	Ends []engine.Reader
 	// FromDisk says that Rows are not from the log, so they may have tickets and opens that Newest never had.
 	FromDisk bool
+	// EndsEarly says that Rows leave out later writes on purpose. No publish that still has its intent had then been answered.
+	EndsEarly bool
 	// FirstSerial is in a block that no history of the shard has used, and that is above all of theirs (I14).
 	FirstSerial uint64
 	// Absent is nil, or has a schema.Finding at the schema.LayerKey of each sealed layer that the bucket lacks.
@@ -102,6 +105,7 @@ func (m *mender) open(id ids.Shard) error {
 	}
 	tx := catalog.NewTx(found.Rows, &state, schema.Env{Shard: id, Now: m.Now, StoreTime: m.Now, Window: m.Window})
 	m.shards = append(m.shards, tx)
+	endIntents(tx, found)
 	if id == 0 {
 		registry.Found(tx, m.Secret, len(m.Shards))
 	} else if first := m.shards[0].State; !state.Ready {
@@ -115,6 +119,21 @@ func (m *mender) open(id ids.Shard) error {
 	}
 	recovery.MarkSalvaged(tx)
 	return tx.Err()
+}
+
+// endIntents does what a cold start would (T3).
+func endIntents(tx *catalog.Tx, found Shard) {
+	for _, p := range intent.All(&tx.View) {
+		if found.EndsEarly {
+			intent.Drop(tx, p)
+			continue
+		}
+		verdicts := catalog.Verdicts{} // markLosses deals with those that are absent.
+		for _, l := range tx.Unsealed(p.Snapshot.Head) {
+			verdicts[l.ID] = true
+		}
+		intent.Finish(tx, p, verdicts)
+	}
 }
 
 func (m *mender) failure() (err error) {

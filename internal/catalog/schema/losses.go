@@ -41,6 +41,8 @@ type Finding struct {
 	Unanswered bool
 	// Dismissed says that it was an alarm, in spite of which an operator has let deletion go on.
 	Dismissed bool
+	// NeverFound says that a recovery has sealed the layer for an intent, so it may never have been uploaded.
+	NeverFound bool
 	// Layer is not stored. FindingIn sets it.
 	Layer ids.Layer
 }
@@ -48,7 +50,7 @@ type Finding struct {
 func (f *Finding) fields(c *codec) {
 	number(c, &f.FoundAt)
 	number(c, &f.Size)
-	c.flags(&f.Alarm, &f.Damaged, &f.Unanswered, new(bool), new(bool), &f.Dismissed) // Earlier formats used the two that are ignored.
+	c.flags(&f.Alarm, &f.Damaged, &f.Unanswered, new(bool), new(bool), &f.Dismissed, &f.NeverFound) // Earlier formats used the two that are ignored.
 }
 
 func (f Finding) isOfSalvage() bool { return !f.Alarm && !f.Dismissed }

@@ -97,8 +97,19 @@ func (tx *Tx) RestsOnItself() { tx.RestsOn(tx.State.NextSerial()) }
 func (tx *Tx) Stamp() uint64 {
 	tx.State.Shipping.Watermark = tx.State.NextSerial()
 	tx.State.Shipping.WrittenAt = tx.Date()
+	if tx.intended != 0 {
+		return tx.intended
+	}
 	tx.RestsOnItself()
 	return tx.State.Shipping.Watermark
+}
+
+// RestOnIntent is for a decision that a recovery would repeat from an intent. Its answer waits only for
+// that intent's stamp, which its rows get too. It still raises the watermark, for the answers that show more than those rows (T2).
+func (tx *Tx) RestOnIntent(stamp uint64) {
+	tx.AllowEarly()
+	tx.RestsOn(stamp)
+	tx.intended = stamp
 }
 
 // Date returns the node's time, or the store's if they clearly differ. So all shards' dates can be compared.

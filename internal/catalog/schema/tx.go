@@ -67,6 +67,7 @@ type Tx struct {
 	changed   bool
 	exemption exemption
 	restsOn   uint64
+	intended  uint64 // see RestOnIntent
 }
 
 // NewTx starts a decision.

@@ -26,7 +26,7 @@ const (
 type watch struct {
 	version      uint64 // of the rule
 	since, until int64  // the times of the last full pass and of the next
-	// seen has, for each shard, the page token after which its snapshots are new. A shard lists them in the order of publication.
+	// seen has, for each shard, the page token after which its snapshots are new. A shard lists them in the order of their IDs.
 	seen map[uint32]string
 	// revisits has the time after which each of some groups must be listed again.
 	revisits map[group]int64
@@ -47,6 +47,9 @@ func (m *watch) see(p *page) {
 		m.seen[p.shard] = p.next
 	} else if len(p.snapshots) > 0 {
 		m.seen[p.shard] = p.snapshots[len(p.snapshots)-1].Id
+	}
+	if p.settled != "" { // A shard's IDs sort by their serials.
+		m.seen[p.shard] = min(m.seen[p.shard], p.settled)
 	}
 }
 

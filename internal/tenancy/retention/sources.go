@@ -127,6 +127,7 @@ type page struct {
 	shard     uint32
 	snapshots []*api.Snapshot
 	next      string // the token of the next; a reader clears it to end the source
+	settled   string // as in api.ListSnapshotsResponse
 	err       error  // that ends the source too
 }
 
@@ -184,5 +185,5 @@ func (l *listing) fetchOne(ctx context.Context, from source) page {
 	if from.has != nil {
 		reply.Snapshots = slices.DeleteFunc(reply.Snapshots, func(s *api.Snapshot) bool { return !from.has(s) })
 	}
-	return page{shard: from.shard, snapshots: reply.Snapshots, next: reply.NextPageToken}
+	return page{shard: from.shard, snapshots: reply.Snapshots, next: reply.NextPageToken, settled: reply.SettledThrough}
 }

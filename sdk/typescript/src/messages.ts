@@ -1293,6 +1293,8 @@ export interface ListSnapshotsRequest {
 export interface ListSnapshotsResponse {
   snapshots: Snapshot[];
   nextPageToken: string;
+  /** Only between nodes. If it is set, a publish that is under way may still add a snapshot with a later ID than this, and none with an earlier one. */
+  settledThrough: string;
 }
 
 export interface ListVolumesRequest {

@@ -1037,6 +1037,7 @@ const schema: Schema = {
   ListSnapshotsResponse: {
     snapshots: { type: "Snapshot", shape: "list" },
     nextPageToken: { type: "string" },
+    settledThrough: { type: "string" },
   },
   ListVolumesRequest: {
     startedUnixMs: { type: "number" },

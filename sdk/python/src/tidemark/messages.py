@@ -1388,6 +1388,8 @@ class ListSnapshotsRequest:
 class ListSnapshotsResponse:
     snapshots: list[Snapshot] = field(default_factory=list)
     next_page_token: str = ""
+    settled_through: str = ""
+    """Only between nodes. If it is set, a publish that is under way may still add a snapshot with a later ID than this, and none with an earlier one."""
 
 
 @dataclass(frozen=True, kw_only=True)
