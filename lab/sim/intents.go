@@ -147,6 +147,15 @@ func (r *ownershipChecker) intentFinished(is *schema.View, id ids.Layer) {
 	case !isThere, isMissing && w.mix.Faults != faults{}:
 		w.reachIf(!isThere, unsentLayerSealed)
 		r.neverFound = append(r.neverFound, id)
+		w.client(w.upTo(4*maxLate), func() { w.putRight(id) })
+	}
+}
+
+// putRight stores the bytes that a publish has claimed, without which its retries would never be answered.
+func (w *world) putRight(id ids.Layer) {
+	if !w.bucket.intact(id) {
+		w.bucket.objects.Delete(objectOf(id))
+		w.bucket.put(w.oracle.byID[id], true)
 	}
 }
 
