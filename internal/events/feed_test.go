@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -171,4 +172,18 @@ func BenchmarkColdRead(b *testing.B) {
 			b.ReportMetric(float64(s.bucket.reads.Load())/float64(b.N), "GETs/op")
 		})
 	}
+}
+
+func TestACheckpointThatIsDeletedInItsOwnCommitIsToldAlthoughItsIntentHadItsID(t *testing.T) {
+	s := newTestShard(t, 1000)
+	row := schema.Snapshot{Namespace: "acme", Token: ids.NewToken()}
+	s.commit(func(tx *catalog.Tx) { row.ID.Serial = tx.NewID() })
+	s.ship()
+	before := s.now()
+	s.commit(func(tx *catalog.Tx) {
+		tx.DeleteRow(schema.IntendedTokenKey(row.Token))
+		tx.PutSnapshot(row, row.ID.Serial)
+	}, remove(&row.ID))
+	s.ship()
+	s.want(before, describe("published", row.ID), describe("deleted", row.ID))
 }

@@ -30,9 +30,10 @@ const createTime, replaceTime = 25 * time.Millisecond, 60 * time.Millisecond
 type loggedShard struct {
 	Store
 	*testing.T
-	owner   *Owner
-	bucket  *logtest.Bucket
-	archive bucketlog.Archive
+	owner     *Owner
+	bucket    *logtest.Bucket
+	archive   bucketlog.Archive
+	headsHang atomic.Bool
 	// nextIncrement, if set, takes the place of the delay of the next one.
 	nextIncrement atomic.Pointer[func(context.Context) error]
 }
@@ -61,6 +62,10 @@ func (s *loggedShard) ReadRecords(ctx context.Context, _ ids.Shard) ([]store.Rec
 
 func (s *loggedShard) WriteRecords(ctx context.Context, shard ids.Shard, read []store.Record, data []byte) ([]store.Record, error) {
 	pass(ctx, replaceTime)
+	if s.headsHang.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	if err := s.bucket.ReplaceHead(ctx, data, read[0].Version); err != nil {
 		return nil, err
 	}
@@ -230,17 +235,20 @@ func TestAnEndMarkWithNoClaimCostsOnlyTime(t *testing.T) {
 }
 
 func TestAShardWhoseHeadIsGoneSoonStopsAnswering(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startLoggedShard(t)
-		s.load(100 * time.Millisecond)
-		s.bucket.Set(bucketlog.HeadName, nil)
-		began := time.Now()
-		for _, err := s.call(); err == nil; _, err = s.call() {
-			if time.Since(began) > 2*time.Second {
-				t.Fatal("it still answers")
+	for _, learnsNothing := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startLoggedShard(t)
+			s.load(100 * time.Millisecond)
+			s.bucket.Set(bucketlog.HeadName, nil)
+			s.headsHang.Store(learnsNothing)
+			began := time.Now()
+			for _, err := s.call(); err == nil; _, err = s.call() {
+				if time.Since(began) > 2*time.Second {
+					t.Fatal("it still answers")
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 func TestADamagedIncrementIsReportedWithThoseBeforeIt(t *testing.T) {
@@ -268,4 +276,35 @@ func TestAnAnswerLeavesWithTheFirstWriteThatCoversIt(t *testing.T) {
 			t.Errorf("a read has waited for %v (%v)", waited, err)
 		}
 	})
+}
+
+// NoteStale comes between a round's commit and its write, so increments overtake the round's record.
+func (s *loggedShard) NoteStale(ids.Shard, []store.Record) { time.Sleep(createTime) }
+
+func TestARoundThatIsOvertakenLosesNoIncrement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startLoggedShard(t)
+		for _, at := range []time.Duration{300, 1400, 2500} {
+			time.AfterFunc(at*time.Millisecond, s.owner.Ask)
+		}
+		s.load(3 * time.Second)
+	})
+}
+
+func TestOnlyALeaderThatStillHasTheHeadDeletesOtherIncrements(t *testing.T) {
+	for _, deposed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const other = bucketlog.IncrementsPrefix + "other/1"
+			s := startLoggedShard(t)
+			s.load(100 * time.Millisecond)
+			if head, version, _ := s.archive.ReadHead(t.Context()); deposed {
+				_ = s.archive.ReplaceHead(t.Context(), head.With(bucketlog.Claim{Group: 7, End: head.End}), version)
+			}
+			s.bucket.Set(other, []byte("an increment"))
+			time.Sleep(2 * time.Minute)
+			if kept := slices.Contains(s.increments(), other); kept != deposed {
+				t.Errorf("deposed: %v; the other epoch's increment is kept: %v", deposed, kept)
+			}
+		})
+	}
 }

@@ -1,6 +1,6 @@
 package model
 
-// The model "intent" is of a design that is not built: a publish whose layer is checked while the log is written (journal/checking-beside-the-log.md).
+// The model "intent" checks a publish whose layer is checked while the log is written (T1 to T3 in docs/internals/log.md).
 //
 // A publish first commits an intent, which is shipped while the node looks for the layer. Its outcome is then answered
 // before it is shipped, because a recovery would finish the intent. Two publishes compete for a sandbox's next sequence.
@@ -64,9 +64,14 @@ func intentNext(s intent, emit step[intent]) {
 	offer("loseDisksAndMeet404s", 0, is("recoveryBelieves404"), func(n *intent) { n.recover(false) })
 	for i := range 2 {
 		isOpen := s.rows.token[i] == noVerdict
-		isFree := !s.rows.intent[i] && (!s.rows.intent[1-i] || is("twoIntentsForASandbox"))
 		offer("upload", i, true, func(n *intent) { n.uploaded[i] = true })
-		offer("intend", i, isOpen && isFree && s.rows.admits(), func(n *intent) { n.rows.intent[i], n.calls[i] = true, intentCall{} })
+		offer("intend", i, isOpen && s.rows.admits(), func(n *intent) {
+			n.endIntent(i)
+			if !is("twoIntentsForASandbox") {
+				n.endIntent(1 - i)
+			}
+			n.rows.intent[i], n.calls[i] = true, intentCall{}
+		})
 		offer("dropIntent", i, s.rows.intent[i], func(n *intent) { n.endIntent(i) })
 		offer("look", i, s.uploaded[i], func(n *intent) { n.calls[i].found, n.rows.unchecked[i] = true, false })
 		offer("decide", i, isOpen, func(n *intent) { n.decide(i) })

@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/shard"
 )
 
 func (c *testCluster) CountAnchors(ctx context.Context, req *api.CountAnchorsRequest) (*api.CountShardsResponse, error) {
@@ -37,7 +40,7 @@ func (c *testCluster) newSandbox(shard int) *testSandbox {
 func (b *testSandbox) save(labels map[string]string) *api.Snapshot {
 	b.c.pass(time.Millisecond)
 	n := b.c.nodeOf(b.next.Sandbox)
-	req := &api.PublishRequest{Checkpoint: b.next, Labels: labels}
+	req := &api.PublishRequest{Checkpoint: b.next, Labels: labels, Uploaded: true}
 	must(0, b.c.upload(n, b.head, 0, req))
 	reply := must(n.Publish(b.c.t.Context(), req))
 	generation := max(b.next.Generation, reply.Opened.GetGeneration())
@@ -320,4 +323,43 @@ func TestPruneJudgesARememberedSnapshotAgain(t *testing.T) {
 		req.PageToken = must(Prune(t.Context(), c, pruneSizes, req, scope)).NextPageToken
 	}
 	c.wantLeft(slices.Concat(newer[:3], older[3:6], newer[6:])...)
+}
+
+// An interruptedStore lets a test act while the next publish is being checked.
+type interruptedStore struct {
+	shard.Store
+	meanwhile func()
+}
+
+func (s *interruptedStore) Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	if act := s.meanwhile; act != nil {
+		s.meanwhile = nil
+		act()
+	}
+	return s.Store.Verify(ctx, layers)
+}
+
+func TestAPassFindsACheckpointThatAppearsAfterOneWithALaterID(t *testing.T) {
+	c := &countingCluster{testCluster: newTestCluster(t, 1)}
+	slow, quick := c.newSandbox(0), c.newSandbox(0)
+	slow.save(nil)
+	c.setRule(&api.RetentionRule{KeepLast: 1})
+	apply := c.watcher(DefaultSizes)
+	must(0, apply())
+
+	var overtaking *api.Snapshot
+	n := c.nodes[0]
+	n.StoreIsDistant = func() bool { return true }
+	n.Store = &interruptedStore{n.Store, func() {
+		overtaking = quick.save(nil)
+		must(0, apply())
+	}}
+	if last := slow.save(nil); last.Id > overtaking.Id {
+		t.Fatalf("%s had no intent", last.Id)
+	}
+	c.pass(time.Minute)
+	must(0, apply())
+	if left := len(c.live()); left != 2 {
+		t.Errorf("two sandboxes have %d checkpoints", left)
+	}
 }
