@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,8 +60,13 @@ func (w *world) wantHead(box *api.Sandbox, last saved) {
 
 // killAfterAnEarlyCheckpoint kills all nodes at a moment when the bucket has only the intent of a checkpoint that was confirmed.
 func killAfterAnEarlyCheckpoint(t *testing.T) (*world, *api.Sandbox, saved) {
+	var cutOff atomic.Bool
 	distant := func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
 		time.Sleep(20 * time.Millisecond)
+		if cutOff.Load() {
+			reply.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		store.ServeHTTP(reply, req)
 	}
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: func(_ int, c *config.Node) {
@@ -75,7 +81,10 @@ func killAfterAnEarlyCheckpoint(t *testing.T) (*world, *api.Sandbox, saved) {
 		draft := w.add("", randomLayers(1)...)
 		snapshot, err := draft.PublishWith(w.ctx, client.PublishOptions{Namespace: w.namespace(), Checkpoint: writer.NextCheckpoint()})
 		w.check(err)
+		cutOff.Store(true)
 		w.killAll()
+		time.Sleep(100 * time.Millisecond) // Their last requests are refused meanwhile.
+		cutOff.Store(false)
 		last, writer.Sequence = saved{snapshot, draft.Layers()}, snapshot.Sequence
 		if _, rows := w.replay(archive); len(intent.All(rows)) > 0 {
 			return true
