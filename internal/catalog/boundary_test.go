@@ -101,7 +101,7 @@ func TestOnlyTheRightCodeMakesProofs(t *testing.T) {
 }
 
 func TestOnlyTheRulesWriteRows(t *testing.T) {
-	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "mend", "migrate", "sandbox", "late", "doubt", "synthetic"}
+	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "mend", "migrate", "sandbox", "late", "doubt", "intent", "synthetic"}
 	// A method that skips the rules' checks, and the catalog's packages that may call it.
 	allowed := map[string][]string{
 		"PutRow":                  writers,
@@ -119,6 +119,7 @@ func TestOnlyTheRulesWriteRows(t *testing.T) {
 		"AddChild":                {"catalog", "synthetic"},
 		"AttachLink":              {"catalog", "synthetic"},
 		"PutSnapshot":             {"catalog", "sandbox", "synthetic"},
+		"PutIntended":             {"intent"},
 		"PutSnapshotRow":          writers,
 		"PutSnapshotKeepingStamp": writers,
 		"PutHoldRow":              {"catalog", "policy"},

@@ -6,10 +6,9 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/catalog/tenants"
 )
 
-// These are the checks of Publish, for package intent. They seal nothing and decide no token.
+// These are the steps of Publish one by one, for package intent.
 
 // NewToken reports whether DecideOnce would decide a request, and returns the fingerprint that it would record.
 func (tx *Tx) NewToken(req Request) (fingerprint [8]byte, isNew bool) {
@@ -44,7 +43,19 @@ func (tx *Tx) WouldPublish(req Publish, verdicts Verdicts) bool {
 	if err != nil || slices.ContainsFunc(tx.Unsealed(req.Head), isUnchecked) {
 		return false
 	}
-	return policy.WithinQuota(&tx.Tx, policy.OneSnapshot, tenants.Namespace(req.Namespace)) == nil
+	return policy.HasRoomForSnapshot(&tx.Tx, req.Namespace) == nil
+}
+
+// PutIntended seals an intent's layers, and stores its snapshot and the record of its token. The caller has checked that
+// the head is usable and the token undecided. It has found the layers' objects, or records them as missing.
+func (tx *Tx) PutIntended(p schema.PublishIntent) {
+	s := p.Snapshot
+	for _, l := range tx.Unsealed(s.Head) {
+		tx.sealRow(l)
+	}
+	rec := tx.PutSnapshot(s, s.ID.Serial)
+	rec.Fingerprint, rec.Holder = p.Fingerprint, p.Holder.Number
+	tx.PutToken(schema.FirstRecord(s.Token), rec)
 }
 
 func (tx *Tx) checkCheckpoint(req Publish, s *schema.Snapshot) (after int64, err error) {

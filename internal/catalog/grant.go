@@ -412,13 +412,12 @@ func (tx *Tx) Seal(head ids.Layer, verdicts Verdicts) error {
 		if !intact {
 			return schema.LayerNotSealed
 		}
-		tx.SealRow(l)
+		tx.sealRow(l)
 	}
 	return nil
 }
 
-// SealRow seals an open layer whose parent is sealed. The caller has checked its object, or records it as missing.
-func (tx *Tx) SealRow(l schema.Layer) {
+func (tx *Tx) sealRow(l schema.Layer) {
 	l.State = schema.Sealed
 	l.SealStamp = tx.Stamp()
 	policy.CountSealing(&tx.Tx, &l)

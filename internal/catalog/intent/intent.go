@@ -89,12 +89,7 @@ func fits(tx *catalog.Tx, p schema.PublishIntent) bool {
 // carryOut is the same for a publish and for a recovery, so both leave the same snapshot.
 func carryOut(tx *catalog.Tx, p schema.PublishIntent) {
 	s := p.Snapshot
-	for _, l := range tx.Unsealed(s.Head) {
-		tx.SealRow(l)
-	}
-	rec := tx.PutSnapshot(s, s.ID.Serial)
-	rec.Fingerprint, rec.Holder = p.Fingerprint, p.Holder.Number
-	tx.PutToken(schema.FirstRecord(s.Token), rec)
+	tx.PutIntended(p)
 	checkpoint := sandbox.Checkpoint{Sandbox: ids.Sandbox{Shard: tx.Shard, Serial: s.Checkpoint.Sandbox}, StayOpen: p.StaysOpen}
 	if !p.Opens {
 		checkpoint.Generation = p.Generation

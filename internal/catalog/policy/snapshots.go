@@ -36,7 +36,7 @@ func AdmitSnapshot(tx *schema.Tx, s *schema.Snapshot, req Publication) error {
 	if err != nil {
 		return err
 	}
-	if err := WithinQuota(tx, OneSnapshot, tenants.Namespace(req.Namespace)); err != nil {
+	if err := HasRoomForSnapshot(tx, req.Namespace); err != nil {
 		return err
 	}
 	s.Created = created
@@ -46,6 +46,11 @@ func AdmitSnapshot(tx *schema.Tx, s *schema.Snapshot, req Publication) error {
 		NotePublished(tx, &head, created)
 	}
 	return nil
+}
+
+// HasRoomForSnapshot returns nil if a namespace's quota allows one more.
+func HasRoomForSnapshot(tx *schema.Tx, namespace string) error {
+	return WithinQuota(tx, OneSnapshot, tenants.Namespace(namespace))
 }
 
 // ListSnapshot adds a new snapshot to the indexes and the counts. None of them is a reference.
