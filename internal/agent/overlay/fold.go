@@ -14,6 +14,14 @@ import (
 // Each generation is copied into the oldest, and then dropped. Until then it hides
 // all that the copy changes, so Fold can fail or be killed at any point.
 func (o *Overlay) Fold(ctx context.Context, first, last uint64) error {
+	o.reshaping.Lock()
+	defer o.reshaping.Unlock()
+	if o.isParked(last) {
+		return nil
+	}
+	if reserved := o.reserved.Load(); reserved < last { // A cover there would hide what is folded below it.
+		o.reserved.CompareAndSwap(reserved, 0)
+	}
 	v, err := o.View(last)
 	if err != nil {
 		return err

@@ -27,6 +27,8 @@ type generation struct {
 	shared  atomic.Bool  // another directory may have its files, so it must not change; see share.go
 	written atomic.Int64 // the size of its Written blocks
 
+	covered fileNames // set if it is a cover; see cover.go
+
 	creating sync.Mutex
 	nextFile int
 	deltas   atomic.Pointer[map[string]*delta] // replaced, never changed
@@ -48,7 +50,7 @@ func (g *generation) witness() witness.Dir {
 	return g.parent.witness.Sub(strconv.FormatUint(g.number, 10))
 }
 
-// deltaFor returns a file's delta, and makes one with this header if it has none.
+// deltaFor returns a file's delta, and makes one with this header if it has none. A cover's draft has no list.
 func (g *generation) deltaFor(name string, h header, list *inventory) (*delta, error) {
 	g.creating.Lock()
 	defer g.creating.Unlock()
@@ -58,14 +60,18 @@ func (g *generation) deltaFor(name string, h header, list *inventory) (*delta, e
 	if err := g.parent.fault("make a generation"); err != nil {
 		return nil, err
 	}
-	if err := list.restore(); err != nil {
-		return nil, err
+	stem := strconv.Itoa(g.nextFile)
+	enlist := func() error { return nil }
+	if list != nil {
+		enlist = func() error { return list.add(g.number, stem+mapSuffix) }
+		if err := list.restore(); err != nil {
+			return nil, err
+		}
 	}
 	if err := os.Mkdir(g.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	stem := strconv.Itoa(g.nextFile)
-	d, err := createDelta(g, stem, name, h, func() error { return list.add(g.number, stem+mapSuffix) })
+	d, err := createDelta(g, stem, name, h, enlist)
 	if err != nil {
 		return nil, err
 	}
@@ -84,6 +90,9 @@ func (g *generation) load() error {
 		return err
 	}
 	for _, entry := range entries {
+		if entry.Name() == coveredFile {
+			g.readCovered()
+		}
 		stem, isMap := strings.CutSuffix(entry.Name(), mapSuffix)
 		if !isMap {
 			continue
@@ -144,17 +153,22 @@ func listGenerations(dir string) ([]uint64, error) {
 }
 
 // loadGenerations returns the generations in a directory that come after a
-// number and were not folded, oldest first. It removes the others.
+// number and were neither folded nor covered, oldest first. It removes those that are never read.
 func loadGenerations(dir *directory, after uint64, list *inventory) ([]*generation, error) {
 	numbers, err := listGenerations(dir.path)
 	if err != nil {
 		return nil, err
 	}
+	_ = os.RemoveAll(filepath.Join(dir.path, coverDir)) // it only takes space
 	var generations []*generation
-	for _, number := range numbers {
+	covered := fileNames{}
+	for _, number := range slices.Backward(numbers) {
 		g := newGeneration(dir, number)
 		if number <= after || list.wasFolded(number) {
 			_ = g.remove() // it is never read, so it only takes space
+			continue
+		}
+		if _, isCovered := covered[number]; isCovered {
 			continue
 		}
 		generations = append(generations, g)
@@ -165,7 +179,9 @@ func loadGenerations(dir *directory, after uint64, list *inventory) ([]*generati
 			}
 			return nil, err
 		}
+		maps.Copy(covered, g.covered)
 	}
+	slices.Reverse(generations)
 	return generations, nil
 }
 

@@ -114,6 +114,18 @@ func (i *inventory) add(number uint64, name string) error {
 	return i.write(next)
 }
 
+// listCover lists a cover's files. Its own list has those that it hides.
+func (i *inventory) listCover(cover *generation) error {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	next := maps.Clone(i.files)
+	for number := range cover.covered {
+		delete(next, number)
+	}
+	next[cover.number] = cover.mapFiles()
+	return i.write(next)
+}
+
 // remove takes a generation off the list.
 func (i *inventory) remove(number uint64) error {
 	i.mu.Lock()

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/agent/witness"
@@ -62,6 +63,12 @@ type Overlay struct {
 	sharing  sync.RWMutex
 	included uint64 // as in Options
 
+	// reshaping is held while generations are folded, covered or parked. It comes before sharing, and that before parking.
+	reshaping  sync.Mutex
+	parking    parking
+	coverEvery int
+	reserved   atomic.Uint64 // the number that has been left out for a cover, or 0
+
 	mu      sync.RWMutex
 	current *View // nil once closed
 }
@@ -85,6 +92,8 @@ type Options struct {
 	Witness witness.Dir
 	// MapBytes bounds the memory of the block maps. A change that needs more fails with ENOSPC.
 	MapBytes int64
+	// CoverEvery is how many generations with changes Cover parks at a time.
+	CoverEvery int
 	// Pool, if set, is shared with other Overlays. The more they take, the less this one may.
 	Pool  *Pool
 	Fault Fault
@@ -117,9 +126,14 @@ func openWith(path string, base Base, options Options, load loader) (*Overlay, e
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
+	o := &Overlay{dir: dir, inventory: list, log: newFlushLog(dir, options.Volatile), included: options.Included}
+	o.coverEvery, o.parking.generations = cmp.Or(options.CoverEvery, DefaultCoverEvery), map[uint64]parkedGeneration{}
+	for _, g := range generations {
+		o.parkCovered(g)
+	}
 	for _, number := range options.Captured {
 		i, found := slices.BinarySearchFunc(generations, number, func(g *generation, n uint64) int { return cmp.Compare(g.number, n) })
-		if !found {
+		if !found && !o.isParked(number) {
 			generations = slices.Insert(generations, i, newGeneration(dir, number))
 		}
 	}
@@ -136,7 +150,6 @@ func openWith(path string, base Base, options Options, load loader) (*Overlay, e
 	}
 	dir.budget.mapBytes.admitLoaded()
 	dir.budget.deltas.admitLoaded()
-	o := &Overlay{dir: dir, inventory: list, log: newFlushLog(dir, options.Volatile), included: options.Included}
 	o.Writer = o.WriterOf(Newest)
 	o.current = newView(base, append(generations, newGeneration(dir, last+1)))
 	// The kernel tells a new descriptor of a failure of which it has told nobody yet.
@@ -185,20 +198,28 @@ func (o *Overlay) Sizes() map[string]int64 {
 }
 
 func (o *Overlay) view(through uint64) (*View, error) {
-	o.mu.RLock()
-	defer o.mu.RUnlock()
-	switch {
-	case o.current == nil:
-		return nil, ErrClosed
-	case through == Newest:
-		o.current.users.Add(1)
-		return o.current, nil
+	if through == Newest {
+		return o.newest()
 	}
-	n := o.current.countThrough(through)
-	if n == 0 || o.current.generations[n-1].number != through {
+	v, err := o.viewUpTo(through)
+	if err != nil {
+		return nil, err
+	}
+	if len(v.generations) == 0 || v.top().number != through {
+		v.Release()
 		return nil, fmt.Errorf("the overlay has no generation %d", through)
 	}
-	return newView(o.current.base, o.current.generations[:n]), nil
+	return v, nil
+}
+
+func (o *Overlay) newest() (*View, error) {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	if o.current == nil {
+		return nil, ErrClosed
+	}
+	o.current.users.Add(1)
+	return o.current, nil
 }
 
 // countThrough returns how many of the View's generations have at most this number.
@@ -229,7 +250,7 @@ func (o *Overlay) Freeze() (number uint64, err error) {
 	err = o.replace(func(v *View) *View {
 		number = v.top().number
 		v.top().frozen.Store(true)
-		return newView(v.base, append(slices.Clip(v.generations), newGeneration(o.dir, number+1)))
+		return newView(v.base, append(slices.Clip(v.generations), newGeneration(o.dir, o.nextNumber(v))))
 	})
 	return number, err
 }
@@ -239,6 +260,7 @@ func (o *Overlay) Freeze() (number uint64, err error) {
 func (o *Overlay) Rebase(base Base, included uint64) error {
 	var dropped []*generation
 	o.sharing.Lock()
+	o.parking.Lock()
 	o.included = included
 	err := o.replace(func(v *View) *View {
 		n := v.countThrough(included)
@@ -248,8 +270,10 @@ func (o *Overlay) Rebase(base Base, included uint64) error {
 		}
 		return newView(base, slices.Clone(v.generations[n:]))
 	})
-	o.sharing.Unlock()
 	o.inventory.forgetThrough(included)
+	o.removeParked(included)
+	o.parking.Unlock()
+	o.sharing.Unlock()
 	for _, g := range dropped {
 		_ = g.remove() // this is quick while its files are open, and the next Open repeats it
 	}

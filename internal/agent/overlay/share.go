@@ -29,17 +29,18 @@ type Shared struct {
 // Share returns the generations up to a number. All must be complete, and nothing later may have been folded into them.
 func (o *Overlay) Share(through uint64) (*Shared, error) {
 	o.sharing.RLock()
-	newest, err := o.View(Newest)
+	var view *View
+	err := o.dir.damage()
+	if err == nil && through <= o.included {
+		err = ErrIncluded
+	}
+	if err == nil {
+		view, err = o.viewUpTo(through)
+	}
 	if err != nil {
 		o.sharing.RUnlock()
 		return nil, err
 	}
-	defer newest.Release()
-	if through <= o.included {
-		o.sharing.RUnlock()
-		return nil, ErrIncluded
-	}
-	view := newView(newest.base, newest.generations[:newest.countThrough(through)])
 	for _, g := range view.generations {
 		g.shared.Store(true)
 	}
@@ -129,6 +130,8 @@ func (d *delta) noteLinks() {
 
 // CheckUnshared returns an error if RebaseFile could not change a file's generations up to a number.
 func (o *Overlay) CheckUnshared(name string, through uint64) error {
+	o.lockReshaping()
+	defer o.reshaping.Unlock()
 	v, err := o.View(through)
 	if err != nil {
 		return err

@@ -87,6 +87,8 @@ func (o *Overlay) movePart(ctx context.Context, name string, part layer.Extent, 
 // changeUnseen changes a file's deltas up to a generation, oldest first, once all reads that have begun so far have ended.
 // It leaves out the shared ones.
 func (o *Overlay) changeUnseen(ctx context.Context, name string, through uint64, apply func(*delta) error) error {
+	o.lockReshaping()
+	defer o.reshaping.Unlock()
 	var generations []*generation
 	err := o.replace(func(v *View) *View {
 		generations = v.generations[:v.countThrough(through)]

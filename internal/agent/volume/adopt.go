@@ -278,7 +278,7 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		m.migrateMemory(id, &record, image)
 	}
 	options := overlay.Options{Included: record.Base.Generation, Volatile: record.Memory, Fault: m.options.fault}
-	options.Inherited = record.Opened
+	options.Inherited, options.CoverEvery = record.Opened, m.options.coverEvery
 	options.MapBytes = m.options.MapBytes
 	options.Pool = &m.overlays
 	options.Witness = m.disk.witnessOf(volumesDir, id)

@@ -18,8 +18,8 @@ import (
 // A checkpoint is captured once its generation is complete, and the volume's backlog has it. It then takes the
 // steps of publish.go like any other, with no caller and no deadline, and the next Manager goes on with them.
 
-// mostWaiting bounds a volume's captures that are not durable yet. A read may have to look at each one's generation.
-const mostWaiting = 256
+// mostWaiting bounds a volume's captures that are not durable yet. That is over an hour of one each second.
+const mostWaiting = 4096
 
 // ErrUnknownCapture is the answer about a token that has no snapshot, and is not about to get one.
 var ErrUnknownCapture = fmt.Errorf("%w: the agent knows no snapshot of that capture; a reboot or a close has ended it, "+
@@ -141,8 +141,22 @@ func (c *Checkpoint) PublishLater(o PublishOptions, whenDurable func(context.Con
 		return fmt.Errorf("capture of volume %s: %w", v.name, err)
 	}
 	c.noteWanted(o)
+	c.coverEarlier()
 	v.m.tasks.start(func() { c.publishCaptured(capture, o, whenDurable) })
 	return nil
+}
+
+// coverEarlier keeps the volume's waiting captures from using up the host's descriptors and memory.
+func (c *Checkpoint) coverEarlier() {
+	v := c.v
+	if !v.overlay.WantsCover(c.generation) || v.incomplete.Load() > 0 {
+		return
+	}
+	v.m.tasks.start(func() {
+		if err := v.overlay.Cover(v.ctx, c.generation); err != nil && v.ctx.Err() == nil {
+			v.m.log.Warn("the files of a volume's waiting captures stay open", "volume", v.name, "error", err)
+		}
+	})
 }
 
 func (c *Checkpoint) record(capture *backlog.Capture) error {

@@ -47,6 +47,7 @@ func (v *Volume) Freeze() (*Checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
+	v.incomplete.Add(1)
 	return v.checkpointOf(generation), nil
 }
 
@@ -243,6 +244,7 @@ func (c *Checkpoint) end() error {
 		return errEnded
 	}
 	c.ended = true
+	c.v.incomplete.Add(-1)
 	return nil
 }
 

@@ -43,6 +43,12 @@ func WithMostWaiting(o Options, captures int) Options {
 	return o
 }
 
+// WithCoverEvery sets how many generations are parked at a time.
+func WithCoverEvery(o Options, generations int) Options {
+	o.coverEvery = generations
+	return o
+}
+
 // WithPatience makes checkpoints wait for a brief merge, however slow the machine is.
 func WithPatience(o Options) Options {
 	o.briefWait = time.Hour

@@ -78,6 +78,9 @@ func (f *follower) run() {
 	if f.outcome != nil {
 		defer f.outcome.release()
 	}
+	if old := f.replaced; old != nil && old.overlay != nil && old.incomplete.Load() == 0 {
+		_ = old.overlay.ParkAll() // It only saves descriptors and memory, of which an outage's rollbacks would take too much.
+	}
 	if err := f.followCapture(); err != nil && v.ctx.Err() == nil {
 		v.m.log.Warn("a fork cannot move to its parent's checkpoint, and will save those bytes itself", "volume", v.name, "error", err)
 	}

@@ -26,12 +26,14 @@ func TestForksEqualByteArraysThroughEverything(t *testing.T) {
 				t.Parallel()
 				m := newModel(t, r, seed, 1)
 				m.captures, m.forks = true, true
+				m.coverOften(2 + int(seed%3))
 				for range *moves / 3 {
 					m.moveWithForks()
 				}
 				m.finish()
+				m.counts["covers"] = int(m.covers.Load())
 				t.Log(m.counts)
-				for _, what := range []string{"deaths", "full disks", "forks on the host", "forks of a waiting capture", "rollbacks"} {
+				for _, what := range []string{"deaths", "full disks", "forks on the host", "forks of a waiting capture", "rollbacks", "covers"} {
 					if m.counts[what] == 0 {
 						t.Errorf("the run had no %s", what)
 					}
@@ -41,6 +43,18 @@ func TestForksEqualByteArraysThroughEverything(t *testing.T) {
 	})
 	t.Log("nodes killed:", stopKilling())
 	r.awaitEmpty(t)
+}
+
+// coverOften parks generations as a long outage would.
+func (m *model) coverOften(every int) {
+	h := m.hosts[0]
+	h.options = volume.WithCoverEvery(h.options, every)
+	h.onStep.Store(new(func(step string) {
+		if step == "name a cover" {
+			m.covers.Add(1)
+		}
+	}))
+	h.restart()
 }
 
 func (m *model) moveWithForks() {
@@ -61,7 +75,11 @@ func (m *model) moveWithForks() {
 	defer h.intercept.Store(nil)
 	for range 1 + m.random.IntN(4) {
 		s := pick(m, m.sandboxes)
-		m.changeAFile(s)
+		for range m.random.IntN(5) {
+			m.changeAFile(s)
+			m.changeAFile(s)
+			m.captureNow(s)
+		}
 		m.planAFault(h)
 		switch a := m.captureNow(s); {
 		case a == nil:

@@ -100,6 +100,7 @@ type Options struct {
 	witnessBase string
 	indexBudget int64
 	mostWaiting int
+	coverEvery  int
 	briefWait   time.Duration
 }
 

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -138,6 +139,7 @@ type model struct {
 	opened     int
 	counts     map[string]int
 	captures   bool // half of the checkpoints use PublishLater
+	covers     atomic.Int64
 	forks      bool // volumes are forked and rolled back on their hosts, and so may share holds on longer chains
 }
 

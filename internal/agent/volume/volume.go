@@ -43,10 +43,11 @@ type Volume struct {
 	refusedWriter    atomic.Int64 // see RefusedWriter
 	isCutOff         atomic.Bool  // see WasCutOff
 
-	captures  *backlog.Backlog          // those that are not durable yet; see captures.go
-	outcomes  outcomes                  // of those, for the forks that wait for them
-	settled   chan struct{}             // closed once it waits for no other volume; see follow.go
-	offloader atomic.Pointer[offloader] // set during a capture
+	captures   *backlog.Backlog          // those that are not durable yet; see captures.go
+	incomplete atomic.Int64              // counts the checkpoints that may yet be added to
+	outcomes   outcomes                  // of those, for the forks that wait for them
+	settled    chan struct{}             // closed once it waits for no other volume; see follow.go
+	offloader  atomic.Pointer[offloader] // set during a capture
 
 	ctx    context.Context // ends when the volume or its Manager is closed
 	cancel context.CancelCauseFunc
@@ -146,7 +147,7 @@ func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
 	}
 	v.overlay, err = overlay.Open(dir, v.base, overlay.Options{
 		Witness: v.m.disk.witnessOf(volumesDir, v.id), Fault: v.m.options.fault,
-		MapBytes: v.m.options.MapBytes, Pool: &v.m.overlays, Volatile: v.record.Memory,
+		MapBytes: v.m.options.MapBytes, CoverEvery: v.m.options.coverEvery, Pool: &v.m.overlays, Volatile: v.record.Memory,
 	})
 	if err != nil {
 		return err
