@@ -87,6 +87,8 @@ type Options struct {
 	// taken then fail instead of being sent again. Turn it on only to test what older kernels do. See "Kernels
 	// that cannot resend" in journal/surviving-the-agent.md.
 	NoResend bool
+	// PartialWriteWait is how long a write waits for the rest of its block, before it does without. Zero is the default.
+	PartialWriteWait time.Duration
 	// ShowHoles lets every reader of a volume find its zeros with SEEK_HOLE.
 	//
 	// Programs such as cp then skip those zeros instead of reading them. It is off because a program that takes a
@@ -393,6 +395,8 @@ func (a *agent) newManager(ctx context.Context, handles *volumefs.Handles) (*vol
 		KeepImage:    handles.Uses,
 		AgentDir:     a.State,
 		Log:          a.Log,
+
+		PartialWriteWait: a.PartialWriteWait,
 		MayLackStores: func(id uint64) bool {
 			return volumefs.MayLackStores(a.notesDir(), supervisor.UnusedMount(a.State), id)
 		},

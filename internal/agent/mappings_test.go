@@ -199,7 +199,7 @@ func TestAnOldDescriptorDoesNotReachANewFile(t *testing.T) {
 func TestAServerThatWaitsToSyncAFileCanBeKilled(t *testing.T) {
 	w := newWorld(t, 1)
 	content := files{"memory": noise(mib), "disk": noise(mib)}
-	h := w.startHost()
+	h := w.startHost(writesWait)
 	h.needResend()
 	h.create("other", map[string]int64{"disk": mib})
 	other := noise(mib)

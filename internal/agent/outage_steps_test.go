@@ -98,3 +98,18 @@ func TestASandboxStepsOnThroughALongOutage(t *testing.T) {
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), content)
 	h.volume("close", "vm")
 }
+
+func TestASmallWriteToAnUncachedBlockDoesNotWaitForTheBucket(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	content := files{"memory": noise(mib), "disk": noise(mib)}
+	h.openUnread("vm", w.push(content))
+	for sector := 1; sector < 200; sector += 5 {
+		w.writeAt(h.Path("vm", "disk"), content["disk"], noise(1024), sector*512)
+	}
+	step := h.volume("capture", "vm")
+	h.KillServer()
+	w.refusing.Store(false)
+	w.wantSnapshot(h.volume("wait", "vm", step), content)
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
+}

@@ -15,6 +15,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
+// writesWait makes a write to part of an uncached block wait for the store, as it does once its file has many such blocks.
+const writesWait = "--partial-write-wait=1h"
+
 // While the store is away, what the host has is served, however many of other guests' requests wait.
 // Seven such guests are enough to take every slot in which a request may wait.
 func TestWaitingRequestsDelayNoOtherVolume(t *testing.T) {
@@ -22,7 +25,7 @@ func TestWaitingRequestsDelayNoOtherVolume(t *testing.T) {
 	for _, kind := range []string{"read", "write"} {
 		t.Run(kind, func(t *testing.T) {
 			w := newWorld(t, 1)
-			h := w.startHost()
+			h := w.startHost(writesWait)
 			content := files{"memory": noise(mib), "disk": noise(8 * mib)}
 			snapshot := w.push(content)
 			for i := 1; i < guests; i++ {
@@ -76,7 +79,7 @@ func TestWaitingWritesOnAFullDiskDelayNoOtherVolume(t *testing.T) {
 	w := newWorld(t, 1)
 	content := files{"memory": noise(mib), "disk": noise(8 * mib)}
 	snapshot := w.push(content)
-	h := w.newHost()
+	h := w.newHost(writesWait)
 	setFull := w.diskOfSize(h.State, 64*mib)
 	h.start()
 	h.openUnread("cold", snapshot)
@@ -149,7 +152,7 @@ func (h host) beginWaitingWrite(path string, model []byte) *pending {
 // A write that has run out of patience has not failed, so it does not spoil a capture.
 func TestAWriteThatWaitsIsNoFailure(t *testing.T) {
 	w := newWorld(t, 1)
-	h := w.startHost()
+	h := w.startHost(writesWait)
 	content := files{"memory": noise(mib), "disk": noise(mib)}
 	h.openUnread("vm", w.push(content))
 	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])

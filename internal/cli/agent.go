@@ -78,6 +78,9 @@ func init() {
 	flags.BoolVar(&f.takeOver, "take-over", false, "have an agent that runs on the same --state hand its mount over, as when a container is replaced")
 	flags.BoolVar(&f.checkOnly, supervisor.CheckFlag, false, "only check the flags and the files that they name")
 	cobra.CheckErr(flags.MarkHidden(supervisor.CheckFlag))
+	// Tests raise this to get writes that wait, as those of a file with many partly written blocks do.
+	flags.DurationVar(&f.PartialWriteWait, "partial-write-wait", 0, "how long a write waits for the rest of its block")
+	cobra.CheckErr(flags.MarkHidden("partial-write-wait"))
 	addNoEncryptionFlag(agentCommand, &f.NoEncryption)
 	f.cluster.addClusterFlags(agentCommand)
 	cobra.CheckErr(agentCommand.MarkFlagRequired("mount"))

@@ -185,7 +185,7 @@ func (d *delta) applyRun(r run, below fetched) error {
 func (d *delta) applyRuns(runs []run) (err error) {
 	var unmarked []run
 	for _, r := range runs {
-		if r.end() > d.header.Size || d.unwrittenIn(r.Offset, r.end()) < r.Length {
+		if r.end() > d.header.Size || d.unwrittenIn(r.Offset, r.end()) < r.Length || len(d.header.Fragments) > 0 {
 			err = d.applyRun(r, nil)
 		} else {
 			unmarked = append(unmarked, r)

@@ -136,8 +136,7 @@ func (o *Overlay) buildCover(ctx context.Context, v *View, run []*generation, nu
 			return nil, err
 		}
 	}
-	text, _ := json.Marshal(covered) // it has only plain values
-	if err := os.WriteFile(filepath.Join(draft.dir, coveredFile), slices.Concat(checksumOfLine(text), []byte(" "), text), 0o600); err != nil {
+	if err := draft.writeCovered(covered); err != nil {
 		return nil, err
 	}
 	cover := newGeneration(o.dir, number)
@@ -169,20 +168,15 @@ func (o *Overlay) removeUnusedCover(cover *generation) error {
 
 // copyFrom gives a draft of a cover what a run of a View's last generations has changed in a file.
 func (g *generation) copyFrom(ctx context.Context, v *View, run []*generation, name string, h header) error {
-	var extents []layer.Extent
-	var written int64
+	plan := coverPlan{run: run, name: name, size: h.Size}
 	resolve(run, name, 0, h.Size, func(piece Piece) bool {
-		// Only a truncation ends a piece within a block, and the rest of that block is zeros.
-		extent := layer.Extent{Offset: piece.From, Length: min(layer.RoundUp(piece.To), h.Size) - piece.From, Zero: piece.Kind == Zeros}
-		if piece.Kind == Written {
-			written += extent.Length
-		}
 		if piece.Kind == Written || piece.Kind == Zeros && piece.From < h.Inherits {
-			extents = append(extents, extent)
+			plan.add(piece)
 		}
 		return true
 	})
-	end, fits := g.parent.budget.disk.Disk().BeginCopy(written)
+	h.Fragments = nil
+	end, fits := g.parent.budget.disk.Disk().BeginCopy(plan.written)
 	if !fits {
 		return errNoRoomToFold
 	}
@@ -193,7 +187,7 @@ func (g *generation) copyFrom(ctx context.Context, v *View, run []*generation, n
 	}
 	buffer := batchBuffers.Get().(*[BatchBytes]byte)
 	defer batchBuffers.Put(buffer)
-	for batch := range Batches(extents) {
+	for batch := range Batches(plan.extents) {
 		runs, err := readBatch(buffer[:], batch, v.File(ctx, name))
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
@@ -202,7 +196,63 @@ func (g *generation) copyFrom(ctx context.Context, v *View, run []*generation, n
 			return err
 		}
 	}
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	for _, f := range plan.fragments {
+		p := buffer[:f.To-f.From]
+		if err := v.fill(ctx, name, p, f.From); err != nil {
+			return err
+		}
+		if err := d.write(p, f.From, fetched{layer.RoundDown(f.From): givenUp}); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// A coverPlan lists what a cover takes of one file. It needs no byte of the base.
+type coverPlan struct {
+	run  []*generation
+	name string
+	size int64
+
+	extents   []layer.Extent // of whole blocks
+	fragments []fragment
+	end       int64 // of the last extent
+	written   int64
+}
+
+// add takes the pieces in order.
+func (c *coverPlan) add(piece Piece) {
+	from, to := min(layer.RoundUp(piece.From), piece.To), layer.RoundDown(piece.To)
+	c.addEdge(fragment{piece.From, from})
+	c.addBlocks(from, to, piece.Kind == Zeros)
+	c.addEdge(fragment{max(from, to), piece.To})
+}
+
+// addEdge takes a part of a block. It takes the whole block unless some of that is inherited.
+func (c *coverPlan) addEdge(part fragment) {
+	if part.From >= part.To {
+		return
+	}
+	start := layer.RoundDown(part.From)
+	end := min(start+blockSize, c.size)
+	if isLocal := resolve(c.run, c.name, start, end, func(p Piece) bool { return p.Kind != Inherited }); isLocal {
+		c.addBlocks(start, end, false)
+	} else {
+		c.fragments = append(c.fragments, part)
+	}
+}
+
+func (c *coverPlan) addBlocks(from, to int64, isZeros bool) {
+	from = max(from, c.end)
+	if from >= to {
+		return
+	}
+	c.extents, c.end = append(c.extents, layer.Extent{Offset: from, Length: to - from, Zero: isZeros}), to
+	if !isZeros {
+		c.written += to - from
+	}
 }
 
 // applyWholeRuns takes a batch in which only the end of the file may lie within a block.
@@ -250,6 +300,11 @@ func (o *Overlay) parkCovered(cover *generation) {
 			o.park(number, maps, cover.number)
 		}
 	}
+}
+
+func (g *generation) writeCovered(covered fileNames) error {
+	text, _ := json.Marshal(covered) // it has only plain values
+	return os.WriteFile(filepath.Join(g.dir, coveredFile), slices.Concat(checksumOfLine(text), []byte(" "), text), 0o600)
 }
 
 // readCovered makes a generation that is being loaded a cover, if it has a whole list. Nothing is folded into a cover.

@@ -24,7 +24,7 @@ func (l *flushLog) cut(d *delta) (isTold bool) {
 		return true
 	}
 	h := d.logged.cutTo(d.header.Size, d.header.Removed)
-	if h != *d.logged {
+	if !h.equals(*d.logged) {
 		d.logged = &h
 		l.isKnown = l.append([]logEntry{d.entryWith(h)}) == nil
 	}
@@ -32,7 +32,7 @@ func (l *flushLog) cut(d *delta) (isTold bool) {
 }
 
 func (h header) cutTo(size int64, removes bool) header {
-	return header{Size: min(h.Size, size), Inherits: min(h.Inherits, size), Removed: h.Removed || removes}
+	return header{Size: min(h.Size, size), Inherits: min(h.Inherits, size), Removed: h.Removed || removes, Fragments: h.Fragments}
 }
 
 // markUnloggedCut must succeed before the data beyond the file's end is freed.

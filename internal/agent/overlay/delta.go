@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -31,11 +32,25 @@ type header struct {
 	// back.
 	Inherits int64
 	Removed  bool
+	// Fragments are in order, and are replaced, never changed; see fragments.go.
+	Fragments []fragment `json:",omitempty"`
 }
 
-// encode returns a checksum, the header, and the file's name after its length.
+// fixedHeader is the part of a header that comes before the file's name.
+type fixedHeader struct {
+	Size, Inherits int64
+	Removed        bool
+}
+
+func (h header) fixed() fixedHeader { return fixedHeader{h.Size, h.Inherits, h.Removed} }
+
+func (h header) equals(other header) bool {
+	return h.fixed() == other.fixed() && slices.Equal(h.Fragments, other.Fragments)
+}
+
+// encode returns a checksum, the fixed part of the header, and the file's name after its length. The fragments follow that.
 func (h header) encode(name string) []byte {
-	body, _ := binary.Append(nil, binary.BigEndian, h) // a header has a fixed size
+	body, _ := binary.Append(nil, binary.BigEndian, h.fixed()) // it has a fixed size
 	body = append(body, byte(len(name)))
 	body = append(body, name...)
 	return append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...)
@@ -43,7 +58,8 @@ func (h header) encode(name string) []byte {
 
 func decodeHeader(p *page) (h header, name string, err error) {
 	body := p[crc32.Size:]
-	n, err := binary.Decode(body, binary.BigEndian, &h)
+	var fixed fixedHeader
+	n, err := binary.Decode(body, binary.BigEndian, &fixed)
 	if err != nil {
 		return h, "", err
 	}
@@ -51,7 +67,9 @@ func decodeHeader(p *page) (h header, name string, err error) {
 	if crc32.ChecksumIEEE(body[:end]) != binary.BigEndian.Uint32(p[:]) {
 		return h, "", errors.New("its header does not match its checksum")
 	}
-	return h, string(body[n+1 : end]), nil
+	h = header{Size: fixed.Size, Inherits: fixed.Inherits, Removed: fixed.Removed}
+	h.Fragments, err = decodeFragments(body[end:])
+	return h, string(body[n+1 : end]), err
 }
 
 // A delta is what one generation has changed in one file. On disk it is a sparse
@@ -223,7 +241,7 @@ func (d *delta) setHeader(h header) error {
 }
 
 func (d *delta) writeHeader(h header, mapSum uint32) error {
-	if err := d.writeMap("write a header", h.encode(d.name), 0, mapSum); err != nil {
+	if err := d.writeMap("write a header", append(h.encode(d.name), encodeFragments(h.Fragments)...), 0, mapSum); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -281,7 +299,7 @@ func (d *delta) applyEdit(e edit, mayExceedBudget bool) error {
 // resize changes the file's size in one step, which is the write of the header.
 // It tells the log, if one is given, before it frees any data.
 func (d *delta) resize(size int64, removed bool, log *flushLog) error {
-	h := header{Size: size, Inherits: min(size, d.header.Inherits), Removed: removed}
+	h := header{Size: size, Inherits: min(size, d.header.Inherits), Removed: removed, Fragments: d.header.Fragments}
 	if size > d.header.Size {
 		if err := d.tidy(); err != nil {
 			return err
@@ -307,7 +325,7 @@ func (d *delta) resize(size int64, removed bool, log *flushLog) error {
 // counts as zeros from then on.
 func (d *delta) shrink(h header) error {
 	cutOff := layer.RoundUp(h.Size) - h.Size
-	if cutOff == 0 || !d.isWritten(layer.RoundDown(h.Size)) {
+	if cutOff == 0 || !d.isStored(layer.RoundDown(h.Size)) {
 		return d.setHeader(h)
 	}
 	return d.changeBytes(make([]byte, cutOff), h.Size, nil, func() error { return d.setHeader(h) })
@@ -373,7 +391,7 @@ func (d *delta) partialBlocks(from, to int64, below fetched) (fetched, error) {
 		block := make([]byte, blockSize)
 		inherited := min(end, d.header.Inherits) - start
 		if kind == Inherited && inherited > 0 {
-			if below[start] == nil {
+			if len(below[start]) == 0 {
 				return nil, missingBlock(start)
 			}
 			copy(block, below[start][:inherited])
@@ -388,17 +406,33 @@ func (d *delta) partialBlocks(from, to int64, below fetched) (fetched, error) {
 
 // write makes the file longer if need be, but only if it succeeds.
 func (d *delta) write(p []byte, offset int64, below fetched) error {
-	end := offset + int64(len(p))
-	partial, err := d.partialBlocks(offset, end, below)
+	fragments, rest, err := d.planFragments(offset, offset+int64(len(p)), below)
+	var partial fetched
+	if err == nil && rest.From < rest.To {
+		partial, err = d.partialBlocks(rest.From, rest.To, below)
+	}
 	if err != nil {
 		return err
 	}
-	endWrite, err := d.checkWrite(offset, end)
+	endWrite, err := d.checkWrite(offset, offset+int64(len(p)))
 	if err != nil {
 		return err
 	}
 	defer endWrite()
-	size := d.header.Size
+	for _, f := range fragments {
+		if err := d.writeFragment(p[f.From-offset:f.To-offset], f.From); err != nil {
+			return err
+		}
+	}
+	if rest.From == rest.To {
+		return nil
+	}
+	return d.writeBlocks(p[rest.From-offset:rest.To-offset], rest.From, partial)
+}
+
+// writeBlocks is given the present bytes of the blocks that it covers in part, and that are not written yet.
+func (d *delta) writeBlocks(p []byte, offset int64, partial fetched) error {
+	end, size := offset+int64(len(p)), d.header.Size
 	if end <= size {
 		return d.overwrite(p, offset, partial)
 	}
@@ -473,6 +507,7 @@ func (d *delta) pieceAt(from, to int64) Piece {
 		piece.Kind = Zeros
 	default:
 		piece.To = min(piece.To, d.header.Inherits)
+		piece = d.cutAtFragment(piece)
 	}
 	return piece
 }

@@ -116,7 +116,7 @@ func (l *flushLog) syncDelta(d *delta, whole bool) (*logEntry, error) {
 	whole = whole || d.logged == nil
 	isVolatile := d.name == l.volatile
 	entry, hasNewData := d.takeUnflushed(whole, isVolatile)
-	isNews := whole || len(entry.Pages) > 0 || entry.Header != *d.logged
+	isNews := whole || len(entry.Pages) > 0 || !entry.Header.equals(*d.logged)
 	d.logged = new(entry.Header)
 	if !isVolatile && (isNews || hasNewData) {
 		if err := d.syncData(); err != nil {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/lab/loopdisk"
@@ -30,13 +31,14 @@ type flushModel struct {
 	t      *testing.T
 	random *rand.Rand
 	dir    string
+	base   Base
 	fault  Fault
 	o      *Overlay
 	states []map[string][]byte
 }
 
 func newFlushModel(t *testing.T, dir string, seed uint64) *flushModel {
-	m := &flushModel{t: t, random: rand.New(rand.NewPCG(seed, 1)), dir: dir, fault: noFault}
+	m := &flushModel{t: t, random: rand.New(rand.NewPCG(seed, 1)), dir: dir, base: smallOnes{}, fault: noFault}
 	m.states = []map[string][]byte{{"disk": bytes.Repeat([]byte{1}, smallSize)}}
 	must(t, Init(dir, noFault))
 	m.open()
@@ -46,7 +48,7 @@ func newFlushModel(t *testing.T, dir string, seed uint64) *flushModel {
 
 func (m *flushModel) open() {
 	var err error
-	m.o, err = Open(m.dir, smallOnes{}, Options{Fault: func(step string) error { return m.fault(step) }})
+	m.o, err = Open(m.dir, m.base, Options{FetchPatience: time.Nanosecond, Fault: func(step string) error { return m.fault(step) }})
 	must(m.t, err)
 }
 
@@ -126,9 +128,14 @@ func (m *flushModel) check(dir, when string) {
 }
 
 // Here all data has reached the disk by itself, even what the flush log does not know of.
-func TestFlushedChangesOutlastACrashAtEveryStep(t *testing.T) {
+func TestFlushedChangesOutlastACrashAtEveryStep(t *testing.T) { crashAtEveryStep(t, smallOnes{}) }
+
+func crashAtEveryStep(t *testing.T, base Base) {
 	for seed := range uint64(4) {
 		m := newFlushModel(t, t.TempDir(), seed)
+		m.o.Close()
+		m.base = base
+		m.open()
 		crashed := filepath.Join(t.TempDir(), "copy")
 		for step := range 60 {
 			m.fault = func(before string) error {

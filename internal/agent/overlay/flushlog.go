@@ -123,7 +123,7 @@ func (g *generation) loadEntry(entry logEntry) error {
 		blocks.set(number, (*page)(bytes.Repeat(marks, pageSize/len(marks))))
 	}
 	path := filepath.Join(g.dir, strconv.Itoa(entry.Stem))
-	if blocks.written() > 0 {
+	if blocks.written() > 0 || len(entry.Header.Fragments) > 0 {
 		info, err := os.Stat(path + dataSuffix)
 		if err != nil {
 			return fmt.Errorf("a file with flushed writes is gone: %w", err)

@@ -69,6 +69,9 @@ type Overlay struct {
 	coverEvery int
 	reserved   atomic.Uint64 // the number that has been left out for a cover, or 0
 
+	fetchPatience time.Duration
+	gaveUp        atomic.Pointer[time.Time] // when a write last gave up waiting for the base
+
 	mu      sync.RWMutex
 	current *View // nil once closed
 }
@@ -94,6 +97,8 @@ type Options struct {
 	MapBytes int64
 	// CoverEvery is how many generations with changes Cover parks at a time.
 	CoverEvery int
+	// FetchPatience is how long a write waits for the rest of a block.
+	FetchPatience time.Duration
 	// Pool, if set, is shared with other Overlays. The more they take, the less this one may.
 	Pool  *Pool
 	Fault Fault
@@ -150,6 +155,7 @@ func openWith(path string, base Base, options Options, load loader) (*Overlay, e
 	}
 	dir.budget.mapBytes.admitLoaded()
 	dir.budget.deltas.admitLoaded()
+	o.fetchPatience = cmp.Or(options.FetchPatience, DefaultFetchPatience)
 	o.Writer = o.WriterOf(Newest)
 	o.current = newView(base, append(generations, newGeneration(dir, last+1)))
 	// The kernel tells a new descriptor of a failure of which it has told nobody yet.

@@ -95,6 +95,9 @@ func (s *Shared) LinkInto(dir string, notes witness.Dir, only string) error {
 			}
 			files[g.number] = append(files[g.number], filepath.Base(d.mapFile.Name()))
 		}
+		if g.covered != nil && len(files[g.number]) > 0 {
+			_ = copied.writeCovered(fileNames{}) // Otherwise the next cover has its changes again.
+		}
 	}
 	list := inventory{dir: target}
 	return list.write(files)

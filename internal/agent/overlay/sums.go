@@ -234,7 +234,11 @@ func sumOfBlock(block []byte) uint32 { return crc32.Checksum(block, castagnoli) 
 // needs no other. It is 0 for a file that has no header yet.
 
 func sumOfHeader(h header, name string) uint32 {
-	sum := sha256.Sum256(h.encode(name))
+	encoded := h.encode(name)
+	if len(h.Fragments) > 0 {
+		encoded = append(encoded, encodeFragments(h.Fragments)...)
+	}
+	sum := sha256.Sum256(encoded)
 	return binary.BigEndian.Uint32(sum[:])
 }
 

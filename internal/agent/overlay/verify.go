@@ -71,7 +71,7 @@ func (d *delta) readLocked(p []byte, start int64) error {
 	for i, pair := range pairs {
 		block := p[i*blockSize:][:blockSize]
 		at := start + int64(i)*blockSize
-		if !d.isWritten(at) {
+		if !d.isStored(at) {
 			clear(block)
 		} else if !pair.accepts(sumOfBlock(block)) {
 			return d.dir.markDamaged(fmt.Errorf("the disk has lost what was written to %q at byte %d", d.name, at))
@@ -80,9 +80,9 @@ func (d *delta) readLocked(p []byte, start int64) error {
 	return nil
 }
 
-// isWritten is for the holder of the lock changing.
-func (d *delta) isWritten(start int64) bool {
-	return start < d.header.Size && d.blocks.kind(start/blockSize) == Written
+// isStored reports whether the data file has a block, or fragments of it. It is for the holder of the lock changing.
+func (d *delta) isStored(start int64) bool {
+	return start < d.header.Size && (d.blocks.kind(start/blockSize) == Written || d.hasFragments(start))
 }
 
 func (d *delta) readUnchecked(p []byte, start int64) error {
@@ -161,7 +161,7 @@ func (d *delta) changeBytes(p []byte, offset int64, partial fetched, change func
 // nextPair returns a block's sums before and after a part of it is replaced. The bytes that stay are
 // checked first, or the new sum would vouch for their damage.
 func (d *delta) nextPair(present pair, start int64, part []byte, skip int64, inherited []byte) (pair, error) {
-	written := d.isWritten(start)
+	written := d.isStored(start)
 	inDoubt := written && present.before != present.after
 	block := part
 	if len(part) < blockSize || inDoubt {

@@ -23,13 +23,14 @@ type witnessed struct {
 	t       *testing.T
 	random  *rand.Rand
 	path    string
+	base    Base
 	options Options
 	onStep  func() error
 	want    []byte
 }
 
 func newWitnessed(t *testing.T, seed uint64, base string) *witnessed {
-	w := &witnessed{t: t, random: rand.New(rand.NewPCG(seed, 0)), onStep: func() error { return nil }}
+	w := &witnessed{t: t, base: small{}, random: rand.New(rand.NewPCG(seed, 0)), onStep: func() error { return nil }}
 	var err error
 	w.path, err = os.MkdirTemp(witness.DefaultBase(), "tidemark-test-") // a disk would only be slower
 	if err != nil {
@@ -51,7 +52,7 @@ func newWitnessed(t *testing.T, seed uint64, base string) *witnessed {
 }
 
 func (w *witnessed) open() error {
-	o, err := Open(w.path, small{}, w.options)
+	o, err := Open(w.path, w.base, w.options)
 	if err == nil {
 		w.Overlay = o
 	}

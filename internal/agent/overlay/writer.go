@@ -35,7 +35,7 @@ func (w Writer) MakingRoom(makeRoom func(ctx context.Context, refusal error) err
 }
 
 // WriteAt writes to a file, and makes it longer if need be. It reads from the base
-// only for a block that it covers in part.
+// only for a block that it covers in part, and mostly does without if that takes long; see fragments.go.
 func (w Writer) WriteAt(ctx context.Context, name string, p []byte, offset int64) error {
 	if err := checkRange(offset, int64(len(p))); err != nil || len(p) == 0 {
 		return err
@@ -142,7 +142,7 @@ func (w Writer) change(ctx context.Context, c change) error {
 		missing, mustFetch := errors.AsType[missingBlock](err)
 		if mustFetch {
 			fetchedFor = v.top()
-			below, err = v.fetchBelow(ctx, c.name, int64(missing), below)
+			below, err = w.overlay.fetchOrGiveUp(ctx, v, c.name, int64(missing), below)
 		}
 		v.Release()
 		triesAgain := mustFetch

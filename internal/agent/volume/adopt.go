@@ -277,11 +277,8 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 	if image != nil {
 		m.migrateMemory(id, &record, image)
 	}
-	options := overlay.Options{Included: record.Base.Generation, Volatile: record.Memory, Fault: m.options.fault}
-	options.Inherited, options.CoverEvery = record.Opened, m.options.coverEvery
-	options.MapBytes = m.options.MapBytes
-	options.Pool = &m.overlays
-	options.Witness = m.disk.witnessOf(volumesDir, id)
+	options := m.overlayOptions(id)
+	options.Included, options.Inherited, options.Volatile = record.Base.Generation, record.Opened, record.Memory
 	if record.Next != nil {
 		options.Frozen = record.Next.Generation
 	}

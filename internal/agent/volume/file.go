@@ -124,7 +124,7 @@ func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) 
 }
 
 // WriteAt is as in io.WriterAt. The bytes have reached a local file when it returns.
-// It waits for the store only if it covers part of a block that is not cached.
+// If it covers part of a block that is not cached, it waits up to a second for the store, unless the file has many such writes.
 func (f *File) WriteAt(ctx context.Context, p []byte, offset int64) (int, error) {
 	if err := f.v.afterChange(f.v.writerOf(nil, f.name).WriteAt(ctx, f.name, p, offset)); err != nil {
 		return 0, err

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/volume"
@@ -45,10 +46,11 @@ func TestForksEqualByteArraysThroughEverything(t *testing.T) {
 	r.awaitEmpty(t)
 }
 
-// coverOften parks generations as a long outage would.
+// coverOften parks generations, and keeps partial writes, as a long outage would.
 func (m *model) coverOften(every int) {
 	h := m.hosts[0]
 	h.options = volume.WithCoverEvery(h.options, every)
+	h.options.PartialWriteWait = time.Nanosecond
 	h.onStep.Store(new(func(step string) {
 		if step == "name a cover" {
 			m.covers.Add(1)

@@ -77,6 +77,8 @@ type Options struct {
 	// MapBytes bounds the memory for each volume's maps of its unsaved changes, and all volumes
 	// together get about twice that; see overlay.Options.
 	MapBytes int64
+	// PartialWriteWait is overlay.Options.FetchPatience.
+	PartialWriteWait time.Duration
 	// NoEncryption stores new layers unencrypted, unless they lie on encrypted ones.
 	//
 	// It gains little: with encryption, cold resumes and checkpoints took from 10% less to 4% more time
@@ -322,6 +324,14 @@ func (m *Manager) ChangeHost(host *client.Host) {
 	m.checkInBackground()
 	m.checkPlaces(host)
 	m.tasks.start(m.closeReturned)
+}
+
+// overlayOptions returns those that every volume's overlay has.
+func (m *Manager) overlayOptions(id uint64) overlay.Options {
+	return overlay.Options{
+		Witness: m.disk.witnessOf(volumesDir, id), Fault: m.options.fault, Pool: &m.overlays,
+		MapBytes: m.options.MapBytes, CoverEvery: m.options.coverEvery, FetchPatience: m.options.PartialWriteWait,
+	}
 }
 
 // Room returns the budget of the directory's disk. Whoever else writes much to that disk must tell it.

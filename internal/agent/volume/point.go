@@ -276,8 +276,8 @@ func (p *point) openFiles(v *Volume, like *Image) (err error) {
 		v.omitted = omitted
 		v.record.Base.Omits, v.record.Omitted, v.record.Offloaded = p.split.file, &omitted.record, p.offloaded
 	}
-	options := overlay.Options{Inherited: v.record.Opened, Witness: notes, Fault: m.options.fault, MapBytes: m.options.MapBytes, Pool: &m.overlays}
-	options.CoverEvery = m.options.coverEvery
+	options := m.overlayOptions(v.id)
+	options.Inherited = v.record.Opened
 	if like != nil {
 		options.Volatile = like.file
 	}

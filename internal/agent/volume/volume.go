@@ -145,10 +145,9 @@ func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
 	if _, isNew := newFiles[o.Memory]; isInBase || isNew {
 		v.record.Memory = o.Memory
 	}
-	v.overlay, err = overlay.Open(dir, v.base, overlay.Options{
-		Witness: v.m.disk.witnessOf(volumesDir, v.id), Fault: v.m.options.fault,
-		MapBytes: v.m.options.MapBytes, CoverEvery: v.m.options.coverEvery, Pool: &v.m.overlays, Volatile: v.record.Memory,
-	})
+	options := v.m.overlayOptions(v.id)
+	options.Volatile = v.record.Memory
+	v.overlay, err = overlay.Open(dir, v.base, options)
 	if err != nil {
 		return err
 	}
