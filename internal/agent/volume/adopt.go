@@ -270,7 +270,7 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		return nil
 	}
 	image := m.images[record.Image]
-	if image == nil && record.Image != 0 {
+	if image == nil && record.Image != 0 && !a.replaced[id] {
 		a.broken(id, record, fmt.Errorf("%w: the record of its memory image is gone", ErrDamaged))
 		return nil
 	}
@@ -356,6 +356,7 @@ func (a *adoption) isTaken(id uint64, name string) bool {
 func (a *adoption) register(v *Volume) {
 	v.isReplaced = a.replaced[v.id]
 	if v.isReplaced {
+		shrinkReplaced(v) // There may be too many to have all their files open at once.
 		a.m.replaced[v.id] = v
 	} else {
 		a.m.volumes[v.name] = v

@@ -78,8 +78,8 @@ func (f *follower) run() {
 	if f.outcome != nil {
 		defer f.outcome.release()
 	}
-	if old := f.replaced; old != nil && old.overlay != nil && old.incomplete.Load() == 0 {
-		_ = old.overlay.ParkAll() // It only saves descriptors and memory, of which an outage's rollbacks would take too much.
+	if f.replaced != nil {
+		shrinkReplaced(f.replaced)
 	}
 	if err := f.followCapture(); err != nil && v.ctx.Err() == nil {
 		v.m.log.Warn("a fork cannot move to its parent's checkpoint, and will save those bytes itself", "volume", v.name, "error", err)
@@ -92,6 +92,25 @@ func (f *follower) run() {
 	var pause backoff.Backoff
 	for err := f.takeOver(); err != nil && pause.Wait(v.ctx) == nil; err = f.takeOver() {
 		wait.Failed(err)
+	}
+}
+
+// shrinkReplaced frees the descriptors and the memory that a volume does not need to save its captures. An outage's rollbacks would take too much.
+func shrinkReplaced(v *Volume) {
+	if v.overlay != nil && v.incomplete.Load() == 0 {
+		_ = v.overlay.ParkAll() // after an error, its files stay open
+	}
+	v.releaseImage()
+}
+
+// releaseImage may be called again. Afterwards only the Image's name and size may be used.
+func (v *Volume) releaseImage() {
+	v.mu.Lock()
+	had := v.image != nil && !v.hasReleasedImage
+	v.hasReleasedImage = true
+	v.mu.Unlock()
+	if had {
+		v.image.Release()
 	}
 }
 

@@ -190,7 +190,7 @@ func heldChains(volumes []*Volume) (held []*chain) {
 		v := volumes[len(volumes)-1-i]
 		v.mu.Lock()
 		chains := []*chain{v.base, v.start}
-		if v.image != nil {
+		if v.image != nil && !v.hasReleasedImage {
 			chains = append(chains, v.image.chain)
 		}
 		for _, c := range chains {

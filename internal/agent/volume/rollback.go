@@ -156,15 +156,7 @@ func (r rollback) prepare(next *Volume, p *point) error {
 	if r.isToStart() && p.shared != nil {
 		p.makeStart(next)
 	} else {
-		r.v.mu.Lock()
-		next.record.Start, next.start = r.v.record.Start, r.v.start
-		if next.start == nil && next.record.Start != nil && next.record.Start.Chain != nil {
-			next.record.Start = nil // The old volume is just moving to that chain, which follower.inherit passes on.
-		}
-		if next.start != nil {
-			next.start.Retain()
-		}
-		r.v.mu.Unlock()
+		r.keepStart(next)
 	}
 	if err := os.Mkdir(string(next.receipts()), 0o700); err != nil {
 		return err
@@ -183,6 +175,27 @@ func (r rollback) prepare(next *Volume, p *point) error {
 		return nil
 	}
 	return r.o.Prepare(next.id)
+}
+
+// keepStart gives the new volume the old one's start.
+func (r rollback) keepStart(next *Volume) {
+	old := r.v
+	old.mu.Lock()
+	defer old.mu.Unlock()
+	start, held := old.record.Start, old.start
+	switch {
+	case start == nil || start.Head == "":
+	case held != nil:
+	case start.Chain != nil:
+		start = nil // The old volume is just moving to that chain, which follower.inherit passes on.
+	case old.image != nil && old.image.chain.head() == start.Head: // So far the Image has kept it.
+		held = old.image.chain
+		start = &startRecord{Head: start.Head, Snapshot: start.Snapshot, Chain: &held.record}
+	}
+	if held != nil {
+		held.Retain()
+	}
+	next.record.Start, next.start = start, held
 }
 
 // HasCapturedRollback reports whether the rollback that has made the volume has taken a capture.

@@ -81,7 +81,8 @@ type Volume struct {
 	failure   failure
 	verdict   verdict
 	// isReplaced says that a rollback has given its name to another volume, or is about to.
-	isReplaced bool
+	isReplaced       bool
+	hasReleasedImage bool
 }
 
 func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
@@ -401,9 +402,7 @@ func (v *Volume) letGo() {
 	if v.base != nil {
 		v.base.Release()
 	}
-	if v.image != nil {
-		v.image.Release()
-	}
+	v.releaseImage()
 	for _, release := range v.kept {
 		release()
 	}
