@@ -152,6 +152,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Merging the ancestors of many forks once](shared-merges.md)
 - [A checkpoint's two moments: captured, and durable](captured-and-durable.md)
 - [Forking and rolling back on the host](forks-on-the-host.md)
+- [An hour without the bucket](an-hour-without-the-bucket.md)
 - [Working sets: a list of pages, and no copy of them](working-sets.md)
 - [Crowds, herds and disks alone](crowds-and-herds.md)
 - [Storing a working set together](storing-working-sets-together.md)

@@ -31,5 +31,5 @@ and went on at once found the next step in all ten checkpoints. While the bucket
 Four sandboxes with no VMs each took 256 captures of 64 KiB, four a second, while the bucket refused every request. The agent's server was killed halfway. A capture took 3 ms at first, and 6 ms at the end, at the median.
 Once the bucket was back, all 1,024 were durable after 20 s, in order, and the sixteen that were restored had their own bytes. That is one run, on four cores of a busy machine.
 
-At a step each second, the bound of 256 lasts four minutes. An hour needs older captures packed into local layers, since each generation keeps its files open, and a read may pass through them all.
+At a step each second, that bound of 256 lasted four minutes. [It is now 4,096](an-hour-without-the-bucket.md).
 [A real guest's times](durable-sooner.md#a-turn-of-a-real-guest) are with the checkpoint's.

@@ -619,3 +619,11 @@ A head is now continued by [increments](increments.md), so a test that puts back
 |---|---|
 | `TestRefusedPinsHoldUpNoRelease`, `TestCallsThatMeetOverloadAreNotPassedByNewerOnes`, `TestOverloadHoldsUpNoHeartbeatOrFence` | Each waited for three tries of every call before it began, which [the budget](lateness.md) no longer allows. They now wait until the lane is full and has retried for some seconds. What they assert is the same. |
 | `TestAHostSeldomProbesAClusterThatStaysSlow`, `TestOverloadedCallsShareOneBudgetOfRetries` | Their limits are lower. |
+
+## Writes that wait for the store
+
+A write to part of an uncached block now [goes on after a second](an-hour-without-the-bucket.md#small-writes). These tests need one that waits, as it still does once its file has many such blocks.
+
+| Test | What became of it |
+|---|---|
+| `TestWaitingRequestsDelayNoOtherVolume`, `TestWaitingWritesOnAFullDiskDelayNoOtherVolume`, `TestAWriteThatWaitsIsNoFailure`, `TestAServerThatWaitsToSyncAFileCanBeKilled` | Their agents get `--partial-write-wait=1h`. Nothing else has changed. |
