@@ -2387,7 +2387,9 @@ type PinResponse struct {
 	// the key of the last layer, if that is encrypted; it decrypts the whole chain
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	// Many build on the held layer, so its children are best spread over the shards. See AddLayersRequest.
-	Popular         bool  `protobuf:"varint,40,opt,name=popular,proto3" json:"popular,omitempty"`
+	Popular bool `protobuf:"varint,40,opt,name=popular,proto3" json:"popular,omitempty"`
+	// The snapshot is pinned a thousand times a second. For the next minute, let the tokens of its pins name other shards.
+	Hot             bool  `protobuf:"varint,50,opt,name=hot,proto3" json:"hot,omitempty"`
 	PublishedUnixMs int64 `protobuf:"varint,41,opt,name=published_unix_ms,json=publishedUnixMs,proto3" json:"published_unix_ms,omitempty"` // only between shards: the date of the latest snapshot of the chain
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2482,6 +2484,13 @@ func (x *PinResponse) GetEncryptionKey() []byte {
 func (x *PinResponse) GetPopular() bool {
 	if x != nil {
 		return x.Popular
+	}
+	return false
+}
+
+func (x *PinResponse) GetHot() bool {
+	if x != nil {
+		return x.Hot
 	}
 	return false
 }
@@ -6060,7 +6069,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x06ticket\x18G \x01(\fR\x06ticket\x12\x1b\n" +
 	"\bunwanted\x18\xb6\x01 \x01(\bR\bunwanted\x12'\n" +
 	"\x0fchecks_receipts\x18H \x01(\bR\x0echecksReceiptsB\b\n" +
-	"\x06target\"\xcf\x03\n" +
+	"\x06target\"\xe1\x03\n" +
 	"\vPinResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x122\n" +
 	"\x06opened\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\x06opened\x12'\n" +
@@ -6071,7 +6080,8 @@ const file_repository_proto_rawDesc = "" +
 	"packedUrls\x12;\n" +
 	"\fpacked_chain\x18\x0f \x01(\v2\x18.tidemark.v1.PackedChainR\vpackedChain\x12%\n" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x12\x18\n" +
-	"\apopular\x18( \x01(\bR\apopular\x12*\n" +
+	"\apopular\x18( \x01(\bR\apopular\x12\x10\n" +
+	"\x03hot\x182 \x01(\bR\x03hot\x12*\n" +
 	"\x11published_unix_ms\x18) \x01(\x03R\x0fpublishedUnixMs\":\n" +
 	"\aRenewal\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12\x14\n" +

@@ -313,7 +313,8 @@ func (x *ListShardSandboxesRequest) GetRequest() *ListSandboxesRequest {
 
 type LookUpSourceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"` // as in CreateSandboxRequest
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`                 // as in CreateSandboxRequest
+	ForPin        bool                   `protobuf:"varint,50,opt,name=for_pin,json=forPin,proto3" json:"for_pin,omitempty"` // it is a snapshot, which another shard is about to pin
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +356,13 @@ func (x *LookUpSourceRequest) GetSource() string {
 	return ""
 }
 
+func (x *LookUpSourceRequest) GetForPin() bool {
+	if x != nil {
+		return x.ForPin
+	}
+	return false
+}
+
 // What a new sandbox starts from.
 type SandboxSource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -364,6 +372,7 @@ type SandboxSource struct {
 	Namespace     string                 `protobuf:"bytes,4,opt,name=namespace,proto3" json:"namespace,omitempty"` // empty if the source is unknown
 	Refusal       uint32                 `protobuf:"varint,5,opt,name=refusal,proto3" json:"refusal,omitempty"`    // why it cannot be used, as a schema.Refusal; only a caller who may read it is told
 	Missing       bool                   `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`    // as in Snapshot
+	Marks         []*Mark                `protobuf:"bytes,50,rep,name=marks,proto3" json:"marks,omitempty"`        // only for a pin
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +447,13 @@ func (x *SandboxSource) GetMissing() bool {
 		return x.Missing
 	}
 	return false
+}
+
+func (x *SandboxSource) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
 }
 
 // The second step in the repeat of an open that was recorded as a forward, as they were up to row format 12.
@@ -653,9 +669,10 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1e.tidemark.v1.GetSandboxRequestR\arequest\"n\n" +
 	"\x19ListShardSandboxesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSandboxesRequestR\arequest\"-\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSandboxesRequestR\arequest\"F\n" +
 	"\x13LookUpSourceRequest\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\tR\x06source\"\xb4\x01\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x17\n" +
+	"\afor_pin\x182 \x01(\bR\x06forPin\"\xdd\x01\n" +
 	"\rSandboxSource\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1f\n" +
@@ -663,7 +680,8 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"wrappedKey\x12\x1c\n" +
 	"\tnamespace\x18\x04 \x01(\tR\tnamespace\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\rR\arefusal\x12\x18\n" +
-	"\amissing\x18\x06 \x01(\bR\amissing\"\xe7\x01\n" +
+	"\amissing\x18\x06 \x01(\bR\amissing\x12'\n" +
+	"\x05marks\x182 \x03(\v2\x11.tidemark.v1.MarkR\x05marks\"\xe7\x01\n" +
 	"\x0ePinBaseRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.tidemark.v1.PinRequestR\arequest\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1f\n" +
@@ -707,7 +725,8 @@ var file_sandbox_peer_proto_goTypes = []any{
 	(*PinRequest)(nil),                // 11: tidemark.v1.PinRequest
 	(*GetSandboxRequest)(nil),         // 12: tidemark.v1.GetSandboxRequest
 	(*ListSandboxesRequest)(nil),      // 13: tidemark.v1.ListSandboxesRequest
-	(*Terms)(nil),                     // 14: tidemark.v1.Terms
+	(*Mark)(nil),                      // 14: tidemark.v1.Mark
+	(*Terms)(nil),                     // 15: tidemark.v1.Terms
 }
 var file_sandbox_peer_proto_depIdxs = []int32{
 	10, // 0: tidemark.v1.PlaceSandboxRequest.request:type_name -> tidemark.v1.CreateSandboxRequest
@@ -715,13 +734,14 @@ var file_sandbox_peer_proto_depIdxs = []int32{
 	11, // 2: tidemark.v1.OpenNewSandboxRequest.request:type_name -> tidemark.v1.PinRequest
 	12, // 3: tidemark.v1.FindSandboxRequest.request:type_name -> tidemark.v1.GetSandboxRequest
 	13, // 4: tidemark.v1.ListShardSandboxesRequest.request:type_name -> tidemark.v1.ListSandboxesRequest
-	11, // 5: tidemark.v1.PinBaseRequest.request:type_name -> tidemark.v1.PinRequest
-	14, // 6: tidemark.v1.PinBaseRequest.terms:type_name -> tidemark.v1.Terms
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 5: tidemark.v1.SandboxSource.marks:type_name -> tidemark.v1.Mark
+	11, // 6: tidemark.v1.PinBaseRequest.request:type_name -> tidemark.v1.PinRequest
+	15, // 7: tidemark.v1.PinBaseRequest.terms:type_name -> tidemark.v1.Terms
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_sandbox_peer_proto_init() }

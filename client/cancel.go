@@ -56,6 +56,9 @@ func (l *ledger) pinOrCancel(ctx context.Context, req *api.PinRequest) (*api.Pin
 	if !known {
 		return l.pin(ctx, req)
 	}
+	if named, namesShard := ids.ShardOfToken(req.Token); namesShard {
+		shard = named
+	}
 	key := backlogKey{req.Holder, shard}
 	repeating, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

@@ -66,6 +66,9 @@ func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
 	}
 	defer done()
 	req.Token = token
+	if h.grant == "" && req.GetSnapshot() != "" {
+		req.Token = h.c.rpc.TokenToPin(ctx, req.GetSnapshot()).String()
+	}
 	req.Holder = h.id
 	req.Grant = h.grant
 	req.CitedHolds = h.cited

@@ -34,7 +34,7 @@ func TestATokenThatNamesAShard(t *testing.T) {
 	t.Log("No other shard takes it.")
 	token := ids.NewToken().For(0).String()
 	pin := func(s saved) error {
-		return failure(w.sdk.Raw().Pin(w.ctx, &api.PinRequest{Token: token, Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: s.Id}}))
+		return failure(w.sdk.Raw().Pin(w.ctx, &api.PinRequest{Token: token, Holder: w.host.ID(), Target: &api.PinRequest_Layer{Layer: s.Head}}))
 	}
 	w.wantError(pin(snapshots[1]), api.TokenMismatch)
 	w.check(pin(snapshots[0]))

@@ -3,6 +3,7 @@ package route
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -92,7 +93,13 @@ func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse
 	if box := req.GetNewSandbox(); box != nil {
 		to = r.anchorOf(box.Name)
 	}
+	if shard, named := ids.ShardOfToken(req.GetToken()); named && req.GetSnapshot() != "" {
+		to.shard = int(shard)
+	}
 	reply, err := call(ctx, r, to, (*mux.Client).Pin, req)
+	if err == nil && req.GetSnapshot() != "" {
+		r.hot.notePinned(to.shard, req.GetSnapshot(), reply.Hot, time.Now())
+	}
 	r.learnAnchors(reply.GetOpened().GetAnchors())
 	if reply.GetPopular() {
 		r.NotePopular(reply.Hold.GetLayer())

@@ -34,6 +34,7 @@ var ErrClosed = errors.New("the client is closed")
 type Router struct {
 	tickets    tickets
 	spreader   spreader
+	hot        hotSnapshots
 	retries    retryBudget
 	anchors    atomic.Uint32 // how many shards resolve the names of sandboxes; 0 until that is known
 	http       *http.Client

@@ -45,6 +45,8 @@ type Pin struct {
 	Request
 	Snapshot ids.Snapshot
 	Layer    ids.Layer
+	// Lent is set if the snapshot is another shard's.
+	Lent *Lent
 	// TrustsRepeats is set for a ticket holder that would believe a second outcome of a lost pin.
 	// HasAnswered says that its ticket has answered the roll call of the present doubt.
 	TrustsRepeats, HasAnswered bool
@@ -62,6 +64,9 @@ func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
 	return tx.pinOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err
+		}
+		if req.Lent != nil {
+			return tx.borrow(req.Request, *req.Lent)
 		}
 		if req.Snapshot.Serial == 0 {
 			layer, err := tx.pinnableLayer(req.Layer)

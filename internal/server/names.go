@@ -54,3 +54,10 @@ func (c calls) CopyNames(ctx context.Context, req *api.CopyNamesRequest) (*api.C
 func (c calls) ReadNameCopy(ctx context.Context, req *api.ReadNameCopyRequest) (*api.ReadNameCopyResponse, error) {
 	return via((*Local).ReadNameCopy, (*peer).ReadNameCopy).on(ctx, c, req.Shard, req)
 }
+
+// GetName relays the reads of a popular name together. The guard has judged each caller, and shard 0 needs only the name.
+func (p *peer) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
+	return p.names.read(ctx, req.Name, func(ctx context.Context) (*api.GetNameResponse, error) {
+		return p.Client.GetName(relayedCall{ctx}, &api.GetNameRequest{Name: req.Name})
+	})
+}

@@ -21,6 +21,7 @@ const handshakeTimeout = 3 * time.Second
 // A peer is another node's services.
 type peer struct {
 	*mux.Client
+	names     sharedReads[string, api.GetNameResponse]
 	presences gather.Batcher[*presence]
 }
 

@@ -103,6 +103,8 @@ type Router struct {
 	loads   atomic.Pointer[heardLoads]
 	anchors atomic.Uint32 // how many shards resolve the names of sandboxes; 0 until that is known
 
+	sources sharedReads[sourceQuestion, api.SandboxSource]
+
 	syncs    syncRounds
 	plans    atomic.Int32 // dry runs of retention that are under way
 	planning sync.Map     // their namespaces

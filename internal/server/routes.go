@@ -28,6 +28,9 @@ func shardOf(request any) (uint32, error) {
 		case req.GetLayer() != "":
 			return shardNamed("layer", req.GetLayer())
 		}
+		if named, namesShard := ids.ShardOfToken(req.Token); namesShard && req.GetSnapshot() != "" {
+			return uint32(named), nil
+		}
 		return shardNamed("snapshot", req.GetSnapshot())
 	case *api.AddLayersRequest:
 		named, namesShard := ids.ShardOfToken(req.Token)

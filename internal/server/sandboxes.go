@@ -138,8 +138,19 @@ func (c calls) ListShardSandboxes(ctx context.Context, req *api.ListShardSandbox
 	return via((*Local).ListShardSandboxes, (*peer).ListShardSandboxes).on(ctx, c, req.Shard, req)
 }
 
+type sourceQuestion struct {
+	source string
+	forPin bool
+}
+
 func (c calls) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
-	return via((*Local).LookUpSource, (*peer).LookUpSource).byID(ctx, c, "source", req.Source, req)
+	ask := func(ctx context.Context) (*api.SandboxSource, error) {
+		return via((*Local).LookUpSource, (*peer).LookUpSource).byID(ctx, c, "source", req.Source, req)
+	}
+	if c.inbound {
+		return ask(ctx)
+	}
+	return c.sources.read(ctx, sourceQuestion{req.Source, req.ForPin}, ask)
 }
 
 func (c calls) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinResponse, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,6 +32,7 @@ type pinCall struct {
 	decided func() // from limitHolds
 	hold    schema.Hold
 	chain   *chainOrder // or nil
+	loan    *loan       // or nil
 }
 
 func (c *pinCall) Prepare(ctx context.Context) (err error) {
@@ -55,7 +57,14 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 	}
 	pin.TrustsRepeats = pin.HasTicket && !req.ChecksReceipts
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
-	permit, denied := s.authorisePin(ctx, req, pin)
+	if s.borrows(pin) {
+		c.loan, err = s.askForLoan(ctx, req.GetSnapshot())
+		if err != nil {
+			return err
+		}
+		pin.Lent = &c.loan.lent
+	}
+	permit, denied := c.authorise(ctx)
 	lacksHold := api.ReasonOf(denied) == api.NotGranted || errors.Is(denied, grants.ErrCitedHoldInDoubt)
 	if lacksHold {
 		replaces, err := s.replacesLostHold(ctx, req, pin.Layer)
@@ -80,7 +89,7 @@ func (c *pinCall) Decide(tx *catalog.Tx) (err error) {
 	tx.AllowEarly()
 	c.hold, err = tx.Pin(c.pin)
 	isHeld := err == nil && !c.hold.Released
-	if isHeld && c.s.recent.find(c.hold.Layer) == nil {
+	if isHeld && c.s.recent.find(c.hold.Head()) == nil {
 		c.chain = c.s.chains.order(c.hold.Layer)
 	}
 	return err
@@ -93,6 +102,9 @@ func (c *pinCall) Reply(ctx context.Context, decided error) (proto.Message, erro
 		}
 		decided = c.decideIfAnswered(ctx)
 	}
+	if c.loan != nil {
+		return c.borrowedReply(ctx, decided)
+	}
 	if decided != nil {
 		return nil, decided
 	}
@@ -101,6 +113,7 @@ func (c *pinCall) Reply(ctx context.Context, decided error) (proto.Message, erro
 		return nil, err
 	}
 	reply.Popular = !c.hold.Released && c.s.popularity.note(c.s.Arbiter, c.hold.Layer)
+	reply.Hot = reply.Popular && c.hold.Snapshot != 0 && c.s.heat.note(c.hold.Snapshot, time.Now())
 	return reply, nil
 }
 

@@ -183,6 +183,9 @@ func (s *Shard) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) 
 	if f.err != nil {
 		return nil, f.err
 	}
+	if req.ForPin {
+		return s.lend(ctx, id.snapshot)
+	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.SandboxSource, error) {
 		source, err := sandbox.SourceOfSnapshot(&tx.View, id.snapshot)
 		if id.sandbox.Serial != 0 {

@@ -114,6 +114,7 @@ type Shard struct {
 
 	recent       recentChains
 	chains       chainOrders
+	heat         heat
 	popularity   popularity
 	keyScan      keyScan
 	agreement    agreement

@@ -82,6 +82,9 @@ func (w *world) newRequest(r request) *request {
 
 // mayNameShard reports whether an SDK might choose the shard for a request.
 func (r *request) mayNameShard() bool {
+	if r.verb == pin {
+		return r.snapshot != nil
+	}
 	return r.verb == add && r.beside == "" && (r.layer == nil || r.layer.sealed != 0)
 }
 

@@ -122,7 +122,7 @@ func (s *scheduler) pin(ctx context.Context, host *client.Host, snapshot string)
 	if err != nil {
 		return nil, err
 	}
-	host, err = s.schedule(host, client.Grant{Snapshot: id, Namespace: Namespace})
+	host, err = s.schedule(host, client.Grant{Snapshot: id, Namespace: Namespace, Token: s.client.TokenToGrant(ctx, id)})
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import { NodeEndpoint } from "./endpoint.js";
 import { ConfigurationError, hasReason } from "./errors.js";
 import { type GrantOptions, signGrant, splitKey } from "./grants.js";
 import { Hosts } from "./hosts.js";
+import { HotSnapshots } from "./hot.js";
 import { named, pageSize, pages } from "./listing.js";
 import type * as messages from "./messages.js";
 import { RemoteAgent, RemoteEndpoint } from "./remote.js";
@@ -92,6 +93,7 @@ export class Cluster {
   readonly sandboxes: Sandboxes;
   readonly hosts: Hosts;
   readonly #transport: Transport;
+  readonly #hot: HotSnapshots;
   readonly #apiKey: string | undefined;
   readonly #authority: string | undefined;
 
@@ -113,6 +115,7 @@ export class Cluster {
     const { earlyAnswers = false } = options;
     this.#transport = new Transport(endpoints, { timeoutMs, tryTimeoutMs: 2000, maxAbsenceMs: Infinity, maxInFlight: 64, earlyAnswers });
     this.repository = new RepositoryService(this.#transport);
+    this.#hot = new HotSnapshots(this.repository);
     this.tenants = new TenantService(this.#transport);
     this.access = new AccessService(this.#transport);
     this.sandboxes = new Sandboxes(new SandboxService(this.#transport), (snapshot, call) => this.resolve(snapshot, call));
@@ -368,13 +371,14 @@ export class Cluster {
 
   // Grants and API keys
 
-  /** It is the function signGrant with this client's key. It makes a call only to resolve a name. */
+  /** It is the function signGrant with this client's key. It makes a call only to resolve a name, or to spread a hot snapshot's pins. */
   async signGrant(options: Omit<GrantOptions, "sandbox"> & { sandbox?: messages.Sandbox | string } & CallOptions): Promise<string> {
     if (this.#apiKey === undefined) throw new ConfigurationError("signing a grant takes an API key; give apiKey, or set TIDEMARK_API_KEY");
     const snapshot = options.snapshot && (await this.resolve(options.snapshot, options));
     const sandbox = typeof options.sandbox === "string" ? await this.sandboxes.get(options.sandbox, options) : options.sandbox;
     const source = options.source && (await this.sandboxes.sourceId(options.source, options));
-    return signGrant(this.#apiKey, { ...options, snapshot, sandbox, source });
+    const token = options.token ?? (snapshot ? await this.#hot.tokenToGrant(snapshot) : undefined);
+    return signGrant(this.#apiKey, { ...options, snapshot, sandbox, source, token });
   }
 
   /** Says who the nodes take this client for. */

@@ -1517,6 +1517,8 @@ export interface PinResponse {
   encryptionKey: Uint8Array;
   /** Many build on the held layer, so its children are best spread over the shards. See AddLayersRequest. */
   popular: boolean;
+  /** The snapshot is pinned a thousand times a second. For the next minute, let the tokens of its pins name other shards. */
+  hot: boolean;
   /** only between shards: the date of the latest snapshot of the chain */
   publishedUnixMs: number;
 }

@@ -1152,6 +1152,7 @@ const schema: Schema = {
     packedChain: { type: "PackedChain", shape: "optional" },
     encryptionKey: { type: "Uint8Array" },
     popular: { type: "boolean" },
+    hot: { type: "boolean" },
     publishedUnixMs: { type: "number" },
   },
   PlanDeletionRequest: {

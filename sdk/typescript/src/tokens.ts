@@ -6,3 +6,9 @@ export function newToken(): string {
   // After its version digit, a random UUID has the same form.
   return `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`;
 }
+
+/** Returns a token that only one shard may decide. It is a UUIDv8. */
+export function newTokenFor(shard: number): string {
+  const token = newToken();
+  return `${token.slice(0, 14)}8${shard.toString(16).padStart(3, "0")}-a${token.slice(20)}`;
+}

@@ -18,6 +18,7 @@ from ._codec import Message, milliseconds, present
 from ._endpoint import NodeEndpoint
 from ._failure import ConfigurationError, TidemarkError
 from ._hosts import Hosts
+from ._hot import HotSnapshots
 from ._listing import PAGE_SIZE, named, pages
 from ._remote import RemoteAgent, RemoteEndpoint
 from ._sandboxes import Sandboxes
@@ -78,6 +79,7 @@ class Cluster:
         endpoints = [NodeEndpoint(url, tls, api_key) for url in urls]
         self._transport = Transport(endpoints, timeout, try_timeout=_TRY_TIMEOUT, max_in_flight=_MAX_IN_FLIGHT, early_answers=early_answers)
         self.repository = services.RepositoryService(self._transport)
+        self._hot = HotSnapshots(self.repository)
         self.tenants = services.TenantService(self._transport)
         self.access = services.AccessService(self._transport)
         self.sandboxes = Sandboxes(services.SandboxService(self._transport), self.resolve)
@@ -349,13 +351,16 @@ class Cluster:
         valid_for: timedelta = timedelta(days=1),
         token: str | None = None,
     ) -> str:
-        """It is `tidemark.sign_grant` with this client's key. It makes a call only to resolve a name."""
+        """It is `tidemark.sign_grant` with this client's key. It makes a call only to resolve a name, or to spread a hot snapshot's pins."""
         if self._api_key is None:
             raise ConfigurationError("signing a grant takes an API key; give api_key, or set TIDEMARK_API_KEY")
+        snapshot = snapshot and self.resolve(snapshot)
+        if snapshot and not token:
+            token = self._hot.token_to_grant(snapshot)
         return _grants.sign_grant(
             self._api_key,
             host,
-            snapshot=snapshot and self.resolve(snapshot),
+            snapshot=snapshot,
             sandbox=self.sandboxes.get(sandbox) if isinstance(sandbox, str) else sandbox,
             take_over=take_over,
             may_roll_back=may_roll_back,

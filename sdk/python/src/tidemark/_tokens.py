@@ -13,6 +13,12 @@ def new_token() -> str:
     return str(uuid.UUID(int=high << 64 | low))
 
 
+def new_token_for(shard: int) -> str:
+    """Returns a UUIDv8 that only one shard may decide."""
+    token = new_token()
+    return f"{token[:14]}8{shard:03x}-a{token[20:]}"
+
+
 def time_of_token(token: str) -> int:
     """Returns when a token was made, in Unix milliseconds."""
     return uuid.UUID(token).int >> 80

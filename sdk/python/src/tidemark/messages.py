@@ -1626,6 +1626,8 @@ class PinResponse:
     """the key of the last layer, if that is encrypted; it decrypts the whole chain"""
     popular: bool = False
     """Many build on the held layer, so its children are best spread over the shards. See AddLayersRequest."""
+    hot: bool = False
+    """The snapshot is pinned a thousand times a second. For the next minute, let the tokens of its pins name other shards."""
     published_unix_ms: int = 0
     """only between shards: the date of the latest snapshot of the chain"""
 

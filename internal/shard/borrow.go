@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
+)
+
+// This file has both ends of a borrowed pin; see catalog/borrow.go.
+
+// lend answers LookUpSource for such pins.
+func (s *Shard) lend(ctx context.Context, id ids.Snapshot) (*api.SandboxSource, error) {
+	s.replacements.beforePinning(ctx, id, s.Admission.readersWait)
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.SandboxSource, error) {
+		snapshot, err := tx.Snapshot(id)
+		refusal, refused := errors.AsType[schema.Refusal](err)
+		if err != nil && !refused {
+			return nil, err
+		}
+		reply := &api.SandboxSource{Refusal: uint32(refusal)}
+		if refusal != schema.UnknownSnapshot { // A tombstone has these too, for retries.
+			reply.Layer, reply.Namespace, reply.Marks = snapshot.Head.String(), snapshot.Namespace, marksReply(policy.MarksOf(snapshot))
+		}
+		if !refused {
+			tx.AllowEarly()
+			tx.RestsOn(snapshot.Stamp)
+			reply.WrappedKey, reply.Missing = []byte(snapshot.Key), !tx.Whole(tx.State, snapshot.Head)
+		}
+		return reply, tx.State.Serving()
+	})
+}
+
+// A loan is the answer of a snapshot's shard, for one try of a pin.
+type loan struct {
+	snapshot string
+	answer   *api.SandboxSource
+	lent     catalog.Lent
+}
+
+// borrows reports whether a pin is to be borrowed.
+func (s *Shard) borrows(pin *catalog.Pin) bool {
+	_, namesShard := pin.Token.NamedShard()
+	return namesShard && pin.Snapshot.Serial != 0 && pin.Snapshot.Shard != s.ID
+}
+
+func (s *Shard) askForLoan(ctx context.Context, snapshot string) (*loan, error) {
+	answer, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpSource, &api.LookUpSourceRequest{Source: snapshot, ForPin: true})
+	if api.ReasonOf(err) == api.NotFound { // There is no such shard.
+		answer, err = &api.SandboxSource{Refusal: uint32(schema.UnknownSnapshot)}, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("asking the snapshot's shard: %v", err)
+	}
+	f := newForm("loan")
+	l := &loan{snapshot: snapshot, answer: answer}
+	l.lent.Head = schema.Base{Layer: optional(f, "layer", answer.Layer, ids.ParseLayer), Key: string(answer.WrappedKey)}
+	if answer.Refusal != 0 {
+		l.lent.Refusal = schema.Refusal(answer.Refusal)
+	} else if answer.Missing {
+		l.lent.Refusal = schema.ErrMissing
+	}
+	return l, f.err
+}
+
+// authorise does not ask about a borrowed snapshot again.
+func (c *pinCall) authorise(ctx context.Context) (grants.Permit, error) {
+	if c.loan == nil {
+		return c.s.authorisePin(ctx, c.req, &c.pin)
+	}
+	return authorise(ctx, c.s, func(ctx context.Context, others grants.Catalog, req *api.PinRequest) (grants.Permit, error) {
+		return c.s.Grants.Pin(ctx, loanCatalog{others, c.loan}, req)
+	}, c.req)
+}
+
+type loanCatalog struct {
+	grants.Catalog
+	loan *loan
+}
+
+func (c loanCatalog) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	answer := c.loan.answer
+	switch {
+	case req.Id != c.loan.snapshot:
+		return c.Catalog.LookUpAge(ctx, req)
+	case c.loan.lent.Refusal == schema.UnknownSnapshot:
+		return nil, Explain(schema.UnknownSnapshot)
+	}
+	return &api.Snapshot{Head: answer.Layer, Namespace: answer.Namespace, Deleted: answer.Refusal != 0}, nil
+}
+
+// borrowedReply is pinCall.Reply for a borrowed pin, whose first decision may have needed a link.
+func (c *pinCall) borrowedReply(ctx context.Context, decided error) (proto.Message, error) {
+	if err := c.s.finishLinking(ctx, firm, c.Decide, decided); err != nil {
+		return nil, err
+	}
+	if c.hold.Released {
+		c.hold.Linked = c.loan.lent.Head.Layer
+	}
+	reply, err := c.s.pinReply(ctx, c.req, c.hold, c.chain)
+	if err != nil {
+		return nil, err
+	}
+	if !c.hold.Released {
+		reply.Marks, reply.Popular = c.loan.answer.Marks, true
+	}
+	return reply, nil
+}
+
+// A snapshot is hot while its own shard grants this many pins of it a second. A borrowed pin takes longer, and needs two shards.
+const hotPins = 1000
+
+// heat counts the pins of popular snapshots. It affects only placement, so it may be wrong.
+type heat struct {
+	mu    sync.Mutex
+	slots [64]pinCount
+}
+
+type pinCount struct {
+	snapshot     uint64
+	second       int64
+	pins, before int // in that second, and in the one before
+}
+
+// note counts a pin, and reports whether its snapshot is hot.
+func (h *heat) note(snapshot uint64, now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	c, second := schema.Slot(h.slots[:], snapshot), now.Unix()
+	switch {
+	case c.second < second-1, c.snapshot != snapshot && c.pins+c.before == 0:
+		*c = pinCount{snapshot: snapshot, second: second}
+	case c.snapshot != snapshot: // The busier of two snapshots keeps the slot.
+		c.pins, c.before = max(c.pins-1, 0), max(c.before-1, 0)
+		return false
+	case c.second < second:
+		c.second, c.pins, c.before = second, 0, c.pins
+	}
+	c.pins++
+	return max(c.pins, c.before) >= hotPins
+}

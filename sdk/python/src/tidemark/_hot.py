@@ -1,0 +1,56 @@
+"""Spreads the pins of a snapshot that is granted very often over the shards, by tokens that name them."""
+
+import random
+import threading
+import time
+from collections import Counter
+
+from . import messages, services
+from ._failure import TidemarkError
+from ._tokens import new_token, new_token_for
+
+# A snapshot is hot while it is granted this many times a second.
+_MANY_GRANTS = 100
+# A pin that names a dead shard has to wait for it, so the list of those that are well is used only for so long.
+_SHARDS_LAST = 0.25
+
+
+class HotSnapshots:
+    def __init__(self, repository: services.RepositoryService) -> None:
+        self._repository = repository
+        self._lock = threading.Lock()
+        self._second = 0
+        self._grants: Counter[str] = Counter()
+        self._before: Counter[str] = Counter()
+        self._shards: list[int] = []
+        self._asked = 0.0
+
+    def token_to_grant(self, snapshot: str) -> str:
+        shards = self._open_shards() if self._count(snapshot) >= _MANY_GRANTS else []
+        return new_token_for(random.choice(shards)) if shards else new_token()
+
+    def _count(self, snapshot: str) -> int:
+        """Returns the snapshot's grants in this second or the last, whichever had more."""
+        second = int(time.monotonic())
+        with self._lock:
+            if second != self._second:
+                self._before = self._grants if second == self._second + 1 else Counter()
+                self._second, self._grants = second, Counter()
+            self._grants[snapshot] += 1
+            return max(self._grants[snapshot], self._before[snapshot])
+
+    def _open_shards(self) -> list[int]:
+        """One caller asks, and the others go on meanwhile."""
+        with self._lock:
+            age = time.monotonic() - self._asked
+            if age < _SHARDS_LAST:
+                return self._shards
+            self._asked = time.monotonic()
+            if age > 2 * _SHARDS_LAST:
+                self._shards = []
+        request = messages.GetTopologyRequest(brief=True, list_open_shards=True)
+        try:
+            self._shards = list(self._repository.get_topology(request, timeout=_SHARDS_LAST).open_shards)
+        except TidemarkError:  # The grant is as good with a token that names no shard.
+            self._shards = []
+        return self._shards
