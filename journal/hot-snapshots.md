@@ -1,7 +1,5 @@
 # Lending a hot snapshot
 
-This is a design. It is neither built nor modelled.
-
 ## The problem
 
 Every pin of a snapshot is decided by its shard, and every pin by name asks shard 0 too. One shard has served 42,000 pins a second at best, and a template may get 30% of all references.
@@ -13,9 +11,9 @@ Each lets another shard grant the hold, on a link to the snapshot's head. The li
 
 | Option | |
 |---|---|
-| Ask the snapshot's shard for each batch of pins | It needs no clock and no new row. That shard answers one empty commit for each borrower and beat, which is 50,000 calls a second with 200 of them. Each pin waits for two commits. |
+| Ask the snapshot's shard for each batch of pins | [Built](#what-was-built). It needs no clock and no new row. That shard answers one empty commit for each borrower and beat, which is 50,000 calls a second with 200 of them. Each pin waits for two commits. |
 | A loan as a row, which a deletion recalls | No clock either. But one dead borrower blocks the deletion, and a borrower that is recovered from the bucket may get its loan back. So a recall would wait for the bucket, and need a tombstone against a late grant. |
-| **A lease, like [the all-clear](all-clear.md)** | Preferred. The lender answers each borrower twice a second, and a dead one delays nothing. |
+| A lease, like [the all-clear](all-clear.md) | Preferred at first, and not built. The lender answers each borrower twice a second, and a dead one delays nothing. |
 
 ## The lease
 
@@ -27,3 +25,33 @@ Each lets another shard grant the hold, on a link to the snapshot's head. The li
 
 The steps are those of the all-clear, with a deletion in place of a finding, and so are the mistakes that its model catches.
 What is new, and needs its own model, is a repeat of a pin after the lease has ended, the lender's recovery from the bucket, and deletions by expiry and retention.
+
+## What was built
+
+The first option had been judged by a question in each beat of each shard. But a node can ask for all its shards, and once in 8 ms, which is 7,500 cheap reads a second with sixty nodes, whatever the rate of pins.
+It needs no clock and no row, and leaves deletion, expiry, retention and recovery as they are. The lease would have touched each of them, to save about 10 ms.
+On sixty machines the hottest template's node had sent 26 MB a second, ten times the median, so the replies count as much as the commits.
+
+A pin whose token names another shard is a hold on that shard's link, as a fork's open is. Forks' questions and relayed reads of a name are shared in the same way.
+The model `borrow` (1,125 states) grants after a deletion if a pin joins a question that is under way, or trusts the link. In the simulation, a third of the pins of snapshots now name a shard.
+
+**Grants were the hard part.** Their token is the scheduler's, and the scheduler sees no reply.
+
+| Who chooses the shard under a grant | |
+|---|---|
+| The host | Not built. One grant would make a hold on each shard. |
+| A standing order on the snapshot's shard: tokens that it has not decided hash over the shards | Not built. It would spread older programs too. But each question must list its tokens, `CancelPins` must ask every borrower, and a dead shard would hold up its share for the whole outage. |
+| **The scheduler, by how often it signs** | Built, in all three SDKs. Schedulers that each sign under a hundred a second spread nothing, nor does one that brings its own tokens. |
+
+A host with no grant goes by the reply's `hot`, for about a minute. So the snapshot's own shard keeps about a thousand pins a second, and needs no signal that the crowd has gone.
+
+These are single runs of four nodes on four cores of a busy machine: `bench --production --rate 1000 --hot-share 0.6 --hot-by-name`. No answer was wrong.
+
+| | Before | Spread |
+|---|--:|--:|
+| A pin's p50 and p99, ms | 21, 69 | 22, 72 |
+| The nodes' µs for a reference | 2,136 | 2,243 |
+| Packets for one | 21.6 | 23.8 |
+
+So it costs about 5% where one shard would have been enough. **The gain is not measured,** since four cores fill before one shard does.
+A scheduler that resolves a name for each grant, on a node that leads shard 0, still costs that shard one read each.

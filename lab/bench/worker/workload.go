@@ -25,7 +25,7 @@ const (
 	// Namespace has the snapshots that the benchmark publishes.
 	Namespace = "bench"
 	// HotName is the name of the hottest template, in a run that pins it by name.
-	HotName = "bench-hot:latest"
+	HotName = Namespace + "/hot:latest"
 	// Timeout is how long a request may take before it is a miss.
 	Timeout = 5 * time.Second
 )
