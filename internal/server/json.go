@@ -26,7 +26,7 @@ func (jsonCodec) MarshalAppend(b []byte, reply any) ([]byte, error) {
 		reply = &api.PinResponse{
 			Hold: r.Hold, Opened: r.Opened, Marks: r.Marks, Renewal: r.Renewal,
 			PackedUrls: r.PackedUrls, PackedChain: r.PackedChain, EncryptionKey: r.EncryptionKey,
-			Popular: r.Popular, PublishedUnixMs: r.PublishedUnixMs,
+			Popular: r.Popular, Hot: r.Hot, PublishedUnixMs: r.PublishedUnixMs,
 		}
 	case *api.GetSnapshotResponse:
 		chain = r.Chain
