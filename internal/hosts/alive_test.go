@@ -13,7 +13,7 @@ import (
 
 // try is one try of a fence. It returns the reason for which that fails, or "".
 func (f *fleet) try(token string, holders ...string) api.Reason {
-	_, err := f.shard.FenceHosts(f.Context(), &api.FenceHostsRequest{Token: token, Holders: holders}, func(holders []ids.Holder) (heard error) {
+	_, err := f.shard.Fences().FenceHosts(f.Context(), &api.FenceHostsRequest{Token: token, Holders: holders}, func(holders []ids.Holder) (heard error) {
 		for _, holder := range holders {
 			liveness, err := f.watch.Liveness(holder.Number)
 			f.check(err)

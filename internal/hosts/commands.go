@@ -36,7 +36,7 @@ type Commands struct {
 	silent  map[uint32]string        // describes the holders to report
 }
 
-// A Retirer is shard.Shard.RetireHolder.
+// A Retirer is shard.Fences.RetireHolder.
 type Retirer func(ctx context.Context, holder ids.Holder, seemsEmpty bool) error
 
 // NewCommands returns the Commands of one epoch of shard 0.

@@ -79,7 +79,7 @@ func (f *fleet) failOver() {
 	f.check(f.Do(f.Context(), arbiter.Grant, catalogtest.Own))
 	hosts := config.Default().Hosts
 	f.shard, f.watch = &shard.Shard{Arbiter: f}, New(f, f, hosts, slog.New(slog.DiscardHandler))
-	f.fencer = &Fencer{Detector: f.watch, Config: hosts.FenceAgent, Node: "node", Agent: f.agent, Fence: f.shard.FenceHost, ConfirmGroup: f.shard.ConfirmGroup}
+	f.fencer = &Fencer{Detector: f.watch, Config: hosts.FenceAgent, Node: "node", Agent: f.agent, Fence: f.shard.Fences().FenceHost, ConfirmGroup: f.shard.ConfirmGroup}
 }
 
 func (f *fleet) agent(_ context.Context, s Suspect) (string, error) {

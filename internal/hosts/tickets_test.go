@@ -32,7 +32,7 @@ func TestASalvageWaitsForAnAgentThatTakesNoTicket(t *testing.T) {
 	f.failOver()
 	wantSilent(true, "h0 h1")
 
-	_, err := f.shard.FenceHost(f.Context(), &api.FenceHostRequest{Holder: f.holders[0], Reason: "it is off"})
+	_, err := f.shard.Fences().FenceHost(f.Context(), &api.FenceHostRequest{Holder: f.holders[0], Reason: "it is off"})
 	f.check(err)
 	_, err = f.shard.TakeTicket(f.Context(), &api.TakeTicketRequest{Token: ids.TokenAt(f.Wall().UnixMilli(), 0, 1).String(), Holder: f.holders[1]})
 	f.check(err)

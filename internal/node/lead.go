@@ -101,6 +101,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			Trouble: func() error { return n.engine.Trouble(id) }, DeletionWaits: n.layers.DeletionWaits, StoreIsFull: n.layers.IsFull,
 		},
 	}
+	local.Names, local.Deletions, local.Fences = local.Shard.Names(), local.Shard.Deletions(), local.Shard.Fences()
 	local.Events = events.NewFeed(shipper.Archive, order.Epoch(), n.eventCache)
 	local.Stubs = n.layers.TicketStubs(shipper.Archive.Keys)
 	if n.guard != nil {

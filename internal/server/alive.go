@@ -41,7 +41,7 @@ func (l *Local) ReadLiveness(ctx context.Context, req *api.ReadLivenessRequest) 
 func (l *Local) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
 	_, invalid := ids.ParseHolder(req.Holder) // The shard says what is wrong with it.
 	if req.EvenIfAlive || req.Rebooted || invalid != nil {
-		return l.Shard.FenceHost(ctx, req)
+		return l.Fences.FenceHost(ctx, req)
 	}
 	_, err := l.FenceHosts(ctx, &api.FenceHostsRequest{Token: req.Token, Holders: []string{req.Holder}, Reason: req.Reason, Caller: req.Caller})
 	return &api.FenceHostResponse{}, err
@@ -49,7 +49,7 @@ func (l *Local) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.
 
 // FenceHosts is FenceHost for many holders.
 func (l *Local) FenceHosts(ctx context.Context, req *api.FenceHostsRequest) (*api.FenceHostsResponse, error) {
-	return l.Shard.FenceHosts(ctx, req, l.listen)
+	return l.Fences.FenceHosts(ctx, req, l.listen)
 }
 
 // listen returns nil if all the holders are silent. It asks about each, so that the waits for their heartbeats run side by side.

@@ -49,6 +49,9 @@ const (
 // never reaches its other methods, however it has arrived.
 type Local struct {
 	*shard.Shard
+	shard.Names
+	shard.Deletions
+	shard.Fences
 	Loop       *arbiter.Loop
 	Collector  *collector.Collector
 	Scrubber   *collector.Scrubber

@@ -148,7 +148,7 @@ func (s *Shard) repeatName(ctx context.Context, k schema.Key, id ids.Snapshot) e
 func (s *Shard) repeatFences(ctx context.Context, holders []uint32, to ids.Shard) error {
 	if s.ID == 0 {
 		for page := range slices.Chunk(holders, fencesPerCall) {
-			if err := s.sendFences(ctx, to, page); err != nil {
+			if err := s.Fences().sendFences(ctx, to, page); err != nil {
 				return err
 			}
 		}

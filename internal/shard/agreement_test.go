@@ -18,7 +18,7 @@ func (p *pair) RepeatRequests(ctx context.Context, req *api.RepeatRequestsReques
 }
 
 func (p *pair) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
-	return p.shards[req.Shard].RefuseHolder(ctx, req)
+	return p.shards[req.Shard].Fences().RefuseHolder(ctx, req)
 }
 
 func (p *pair) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
@@ -93,7 +93,7 @@ func TestAMistakenResumeAfterAnUpgradeLosesNothingThatOtherShardsRelyOn(t *testi
 		p.name(snapshot)
 		upgrade()
 		vouch(p, 1)
-		_, err := p.shards[1].DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: snapshot})
+		_, err := p.shards[1].Deletions().DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: snapshot})
 		if api.ReasonOf(shard.Explain(err)) != api.SnapshotNamed {
 			t.Errorf("deleting a named snapshot ended with %v", err)
 		}

@@ -19,16 +19,16 @@ import (
 )
 
 // DeleteSnapshot deletes a snapshot. It needs shard 0 only if the snapshot has ever been named.
-func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	call := &deleteCall{s: s, req: req}
-	reply, err := run[*api.DeleteSnapshotResponse](ctx, s, call)
+func (ds Deletions) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	call := &deleteCall{s: ds.s, req: req}
+	reply, err := run[*api.DeleteSnapshotResponse](ctx, ds.s, call)
 	if len(req.Names) == 0 || !errors.Is(err, errNeedsUnnaming) {
 		return reply, err
 	}
 	// Only the names stand in the way, so they will seldom have to be put back.
 	onward := proto.CloneOf(req)
 	onward.AfterRefusal = call.afterRefusal
-	reply, err = s.Peers.DeleteNamedSnapshot(ctx, onward)
+	reply, err = ds.s.Peers.DeleteNamedSnapshot(ctx, onward)
 	if api.ReasonOf(err).Retryable() {
 		return nil, fmt.Errorf("asking shard 0 to remove the snapshot's names: %v", err)
 	}
@@ -38,8 +38,8 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 var errNeedsUnnaming = errors.New("shard 0 has yet to remove the snapshot's names")
 
 // deleteSnapshot removes no names. Unnaming is the serial of shard 0's record, if shard 0 has removed them and sends the request.
-func (s *Shard) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest, unnaming uint64) (*api.DeleteSnapshotResponse, error) {
-	return run[*api.DeleteSnapshotResponse](ctx, s, &deleteCall{s: s, req: req, unnaming: unnaming})
+func (ds Deletions) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest, unnaming uint64) (*api.DeleteSnapshotResponse, error) {
+	return run[*api.DeleteSnapshotResponse](ctx, ds.s, &deleteCall{s: ds.s, req: req, unnaming: unnaming})
 }
 
 type deleteCall struct {
@@ -157,7 +157,7 @@ func (c *deleteCall) finish(ctx context.Context, decided error) (*api.DeleteSnap
 		case decided != nil:
 			return nil, decided
 		case c.toClear == 0:
-			return c.s.deletedReply(ctx, c.deletion)
+			return c.s.Deletions().deletedReply(ctx, c.deletion)
 		case batch.WouldWait(ctx):
 			return nil, ctx.Err()
 		}
@@ -185,8 +185,8 @@ func (c *deleteCall) End() {
 }
 
 // deletedReply reads what remains of a snapshot that has just been deleted.
-func (s *Shard) deletedReply(ctx context.Context, d deletion) (*api.DeleteSnapshotResponse, error) {
-	view, id := s.committed(ctx), d.id
+func (ds Deletions) deletedReply(ctx context.Context, d deletion) (*api.DeleteSnapshotResponse, error) {
+	view, id := ds.s.committed(ctx), d.id
 	tombstone, err := view.Snapshot(id)
 	reply := &api.DeleteSnapshotResponse{Unknown: err == schema.UnknownSnapshot}
 	if tombstone.ReplacedBy.Serial != 0 {

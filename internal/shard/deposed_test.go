@@ -39,17 +39,19 @@ func TestAnswersThatOthersActOnWaitEvenIfTheyWriteNothing(t *testing.T) {
 		"Pause":       pause,
 		"Resume":      func(s earlyShard) { must(s.ResumeCollector(ctx, &api.ResumeCollectorRequest{UncleanStop: true})) },
 		"Delete": func(s earlyShard) {
-			must(s.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: ids.Snapshot{Serial: ofLaterGroup}.String()}))
+			must(s.Deletions().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: ids.Snapshot{Serial: ofLaterGroup}.String()}))
 		},
-		"Undelete": func(s earlyShard) { must(s.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: s.snapshot})) },
+		"Undelete": func(s earlyShard) {
+			must(s.Deletions().UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: s.snapshot}))
+		},
 		"DurableRelease": func(s earlyShard) {
 			must(s.Release(ctx, &api.ReleaseRequest{Hold: ids.Hold{Holder: 1, Serial: ofLaterGroup}.String(), Durable: true}))
 		},
 		"ClearSnapshot": func(s earlyShard) {
-			must(s.ClearSnapshot(ctx, &api.Intent{Snapshot: s.snapshot, Intent: ofLaterGroup}))
+			must(s.Names().ClearSnapshot(ctx, &api.Intent{Snapshot: s.snapshot, Intent: ofLaterGroup}))
 		},
 		"PrepareSnapshot": func(s earlyShard) {
-			_, _ = s.PrepareSnapshot(ctx, &api.Intent{Snapshot: ids.Snapshot{Serial: ofLaterGroup}.String(), Intent: 1})
+			_, _ = s.Names().PrepareSnapshot(ctx, &api.Intent{Snapshot: ids.Snapshot{Serial: ofLaterGroup}.String(), Intent: 1})
 		},
 		"FindVacantNames": func(s earlyShard) {
 			must(s.FindVacantNames(ctx, &api.FindVacantNamesRequest{Names: []string{"acme/box"}}))

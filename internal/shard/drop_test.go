@@ -107,7 +107,7 @@ func TestAllThatRestsOnAnAcceptedLossIsDroppedOnEveryShard(t *testing.T) {
 			t.Errorf("on shard %d, these rows contradict others: %q", id, suspects)
 		}
 	}
-	if names := must(p.shards[0].ListNames(t.Context(), &api.ListNamesRequest{})).Names; len(names) > 0 {
+	if names := must(p.shards[0].Names().ListNames(t.Context(), &api.ListNamesRequest{})).Names; len(names) > 0 {
 		t.Errorf("%v outlives its snapshot", names)
 	}
 	must(0, p.pin(unrelated))

@@ -89,7 +89,7 @@ func TestReceipts(t *testing.T) {
 
 	t.Run("OutranksADeletionAndARefusal", func(t *testing.T) {
 		s := regroup(t)
-		must(s.DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: s.snapshot}))
+		must(s.Deletions().DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: s.snapshot}))
 		if _, err := s.pinAgain(); !errors.Is(err, schema.SnapshotDeleted) {
 			t.Fatalf("a late copy of the pin got %v", err)
 		}
@@ -178,7 +178,7 @@ func TestAHolderHasOnlySoManyTickets(t *testing.T) {
 func TestANameMovesOnceItsMoveIsShipped(t *testing.T) {
 	s := newEarlyShard(t)
 	shown := func() string {
-		reply, err := s.GetName(t.Context(), &api.GetNameRequest{Name: "a:b"})
+		reply, err := s.Names().GetName(t.Context(), &api.GetNameRequest{Name: "a:b"})
 		if errors.Is(err, schema.UnknownName) {
 			return ""
 		}
@@ -189,7 +189,7 @@ func TestANameMovesOnceItsMoveIsShipped(t *testing.T) {
 		s.commit(func(tx *catalog.Tx) { _, err = names.Set(tx, removal, names.Prepared{}) })
 		return err
 	}
-	must(s.SetName(t.Context(), &api.SetNameRequest{Token: numberedToken(3).String(), Name: "a:b", Snapshot: s.snapshot}))
+	must(s.Names().SetName(t.Context(), &api.SetNameRequest{Token: numberedToken(3).String(), Name: "a:b", Snapshot: s.snapshot}))
 	if shown() != "" {
 		t.Fatal("GetName shows a move that is not shipped")
 	}

@@ -42,17 +42,17 @@ type fenceRound struct {
 }
 
 // awaitDelivery returns nil once every shard has the fences up to a position.
-func (s *Shard) awaitDelivery(ctx context.Context, position uint64) error {
+func (fs Fences) awaitDelivery(ctx context.Context, position uint64) error {
 	var last *fenceRound
 	for {
-		if known, err := s.fences.outcome(position, last); known {
+		if known, err := fs.s.fences.outcome(position, last); known {
 			return err
 		}
-		round, isOurs := s.fences.join()
+		round, isOurs := fs.s.fences.join()
 		if isOurs {
-			return s.runRound(ctx, round)
+			return fs.runRound(ctx, round)
 		}
-		if err := s.await(ctx, round.ended); err != nil {
+		if err := fs.await(ctx, round.ended); err != nil {
 			return fmt.Errorf("the fence is recorded, and has yet to reach every shard: %w", err)
 		}
 		last = round
@@ -60,9 +60,9 @@ func (s *Shard) awaitDelivery(ctx context.Context, position uint64) error {
 }
 
 // await waits for a channel to be closed, in a way that the simulation can schedule.
-func (s *Shard) await(ctx context.Context, closed <-chan struct{}) error {
-	if s.Owner != nil {
-		return s.Owner.Await(ctx, closed)
+func (fs Fences) await(ctx context.Context, closed <-chan struct{}) error {
+	if fs.s.Owner != nil {
+		return fs.s.Owner.Await(ctx, closed)
 	}
 	<-closed
 	return nil
@@ -100,10 +100,10 @@ func (d *fenceDelivery) endRound() {
 }
 
 // runRound delivers every fence that was recorded before it began.
-func (s *Shard) runRound(ctx context.Context, round *fenceRound) error {
-	d := &s.fences
+func (fs Fences) runRound(ctx context.Context, round *fenceRound) error {
+	d := &fs.s.fences
 	defer d.endRound()
-	upTo, err := s.sendLogToAll(ctx)
+	upTo, err := fs.sendLogToAll(ctx)
 	if err != nil && ctx.Err() != nil { // This caller has given up, which is no cause for the others to fail.
 		return err
 	}
@@ -116,39 +116,39 @@ func (s *Shard) runRound(ctx context.Context, round *fenceRound) error {
 	return err
 }
 
-func (s *Shard) sendLogToAll(ctx context.Context) (upTo uint64, _ error) {
+func (fs Fences) sendLogToAll(ctx context.Context) (upTo uint64, _ error) {
 	type goal struct {
 		position uint64
 		shards   int
 	}
 	// This waits until those fences are shipped (W1). A shard that is listed later copies them as it joins.
-	g, err := decide(ctx, s, func(tx *catalog.Tx) (goal, error) { return goal{tx.LastFence(), tx.State.Shards}, nil })
+	g, err := decide(ctx, fs.s, func(tx *catalog.Tx) (goal, error) { return goal{tx.LastFence(), tx.State.Shards}, nil })
 	if err != nil {
 		return 0, err
 	}
-	for len(s.fences.confirmed) < g.shards {
-		s.fences.confirmed = append(s.fences.confirmed, 0)
+	for len(fs.s.fences.confirmed) < g.shards {
+		fs.s.fences.confirmed = append(fs.s.fences.confirmed, 0)
 	}
 	errs := make([]error, g.shards)
 	var calls []func()
 	for to := ids.Shard(1); int(to) < g.shards; to++ {
-		calls = append(calls, func() { errs[to] = s.sendLog(ctx, to, g.position) })
+		calls = append(calls, func() { errs[to] = fs.sendLog(ctx, to, g.position) })
 	}
-	s.SideBySide.Run(calls)
+	fs.s.SideBySide.Run(calls)
 	if err := cmp.Or(errs...); err != nil {
 		return g.position, err
 	}
-	return g.position, s.do(ctx, func(tx *catalog.Tx) {
+	return g.position, fs.s.do(ctx, func(tx *catalog.Tx) {
 		tx.AllowEarly() // If this is lost, the fences are only delivered again.
 		tx.TrimFences(g.position, fencesPerCall)
 	})
 }
 
 // sendLog brings one shard up to a position.
-func (s *Shard) sendLog(ctx context.Context, to ids.Shard, upTo uint64) error {
-	confirmed := &s.fences.confirmed[to]
+func (fs Fences) sendLog(ctx context.Context, to ids.Shard, upTo uint64) error {
+	confirmed := &fs.s.fences.confirmed[to]
 	for *confirmed < upTo {
-		view := s.Arbiter.Committed()
+		view := fs.s.Arbiter.Committed()
 		page := view.LoggedFences(*confirmed, upTo, fencesPerCall)
 		if len(page) == 0 || view.Err() != nil {
 			return view.Err()
@@ -157,7 +157,7 @@ func (s *Shard) sendLog(ctx context.Context, to ids.Shard, upTo uint64) error {
 		for i, fence := range page {
 			holders[i] = fence.Holder
 		}
-		if err := s.sendFences(ctx, to, holders); err != nil {
+		if err := fs.sendFences(ctx, to, holders); err != nil {
 			return fmt.Errorf("the fence is recorded, and has yet to reach shard %d: %v", to, err)
 		}
 		*confirmed = page[len(page)-1].Position
@@ -165,22 +165,22 @@ func (s *Shard) sendLog(ctx context.Context, to ids.Shard, upTo uint64) error {
 	return nil
 }
 
-func (s *Shard) sendFences(ctx context.Context, to ids.Shard, holders []uint32) error {
+func (fs Fences) sendFences(ctx context.Context, to ids.Shard, holders []uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
-	_, err := s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(to), Holder: holders[0], More: holders[1:]})
+	_, err := fs.s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(to), Holder: holders[0], More: holders[1:]})
 	return err
 }
 
 // deliverAllFences finishes the fences whose callers have gone, and trims what their rounds have left in the log.
-func (s *Shard) deliverAllFences(ctx context.Context) (time.Duration, error) {
-	view := s.Arbiter.Committed()
+func (fs Fences) deliverAllFences(ctx context.Context) (time.Duration, error) {
+	view := fs.s.Arbiter.Committed()
 	if len(view.LoggedFences(0, view.LastFence(), 1)) == 0 {
 		return time.Second, view.Err()
 	}
-	round, isOurs := s.fences.join()
+	round, isOurs := fs.s.fences.join()
 	if !isOurs {
 		return time.Second, nil
 	}
-	return time.Second, s.runRound(ctx, round)
+	return time.Second, fs.runRound(ctx, round)
 }

@@ -16,19 +16,19 @@ import (
 const fencesPerDecision = 500
 
 // FenceHost records a fence on shard 0, and replies once every shard refuses the holder (I9).
-func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
+func (fs Fences) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
 	f := newForm("fence")
 	holder := field(f, "holder", req.Holder, ids.ParseHolder)
 	reason := f.text("reason", req.Reason, 0, maxText)
 	if f.err != nil {
 		return nil, f.err
 	}
-	return &api.FenceHostResponse{}, s.fence(ctx, []ids.Holder{holder}, reason, req.Caller, nil)
+	return &api.FenceHostResponse{}, fs.fence(ctx, []ids.Holder{holder}, reason, req.Caller, nil)
 }
 
 // FenceHosts is FenceHost for many holders. It fences none if one is unknown, or alive.
 // Listen says what their heartbeats show, as late.Attestation.Accept needs it.
-func (s *Shard) FenceHosts(ctx context.Context, req *api.FenceHostsRequest, listen func([]ids.Holder) error) (*api.FenceHostsResponse, error) {
+func (fs Fences) FenceHosts(ctx context.Context, req *api.FenceHostsRequest, listen func([]ids.Holder) error) (*api.FenceHostsResponse, error) {
 	f := newForm("fence")
 	if len(req.Holders) == 0 || len(req.Holders) > api.MaxFenced {
 		f.reject("holders", "give from 1 to %d", api.MaxFenced)
@@ -41,11 +41,11 @@ func (s *Shard) FenceHosts(ctx context.Context, req *api.FenceHostsRequest, list
 	if f.err != nil {
 		return nil, f.err
 	}
-	if err := s.requireKnown(ctx, holders); err != nil {
+	if err := fs.requireKnown(ctx, holders); err != nil {
 		return nil, err
 	}
 	if req.EvenIfAlive {
-		return &api.FenceHostsResponse{}, s.fence(ctx, holders, reason, req.Caller, nil)
+		return &api.FenceHostsResponse{}, fs.fence(ctx, holders, reason, req.Caller, nil)
 	}
 	numbers := make([]uint32, len(holders))
 	for i, holder := range holders {
@@ -56,18 +56,18 @@ func (s *Shard) FenceHosts(ctx context.Context, req *api.FenceHostsRequest, list
 		return nil, err
 	}
 	heard := listen(holders)
-	return &api.FenceHostsResponse{}, s.fence(ctx, holders, reason, req.Caller, func(tx *catalog.Tx) error { return attestation.Accept(tx, heard) })
+	return &api.FenceHostsResponse{}, fs.fence(ctx, holders, reason, req.Caller, func(tx *catalog.Tx) error { return attestation.Accept(tx, heard) })
 }
 
 // requireKnown waits for the bucket only before a refusal, so that fences are recorded even in an outage.
-func (s *Shard) requireKnown(ctx context.Context, holders []ids.Holder) error {
-	view := s.Arbiter.Committed()
+func (fs Fences) requireKnown(ctx context.Context, holders []ids.Holder) error {
+	view := fs.s.Arbiter.Committed()
 	secret := []byte(view.State().Secret)
 	for _, holder := range holders {
 		if view.KnowsAs(secret, holder) {
 			continue
 		}
-		known, err := decide(ctx, s, func(tx *catalog.Tx) (bool, error) { return tx.KnowsAs([]byte(tx.State.Secret), holder), nil })
+		known, err := decide(ctx, fs.s, func(tx *catalog.Tx) (bool, error) { return tx.KnowsAs([]byte(tx.State.Secret), holder), nil })
 		if err != nil {
 			return err
 		}
@@ -79,10 +79,10 @@ func (s *Shard) requireKnown(ctx context.Context, holders []ids.Holder) error {
 }
 
 // fence runs check, if that is not nil, in the decision that fences the first holders.
-func (s *Shard) fence(ctx context.Context, holders []ids.Holder, reason string, caller *api.Caller, check func(*catalog.Tx) error) error {
+func (fs Fences) fence(ctx context.Context, holders []ids.Holder, reason string, caller *api.Caller, check func(*catalog.Tx) error) error {
 	var awaited uint64
 	for some := range slices.Chunk(holders, fencesPerDecision) {
-		last, err := decide(ctx, s, func(tx *catalog.Tx) (last uint64, _ error) {
+		last, err := decide(ctx, fs.s, func(tx *catalog.Tx) (last uint64, _ error) {
 			if check != nil {
 				if err := check(tx); err != nil {
 					return 0, err
@@ -104,15 +104,15 @@ func (s *Shard) fence(ctx context.Context, holders []ids.Holder, reason string, 
 		awaited = max(awaited, last)
 		check = nil
 	}
-	return s.awaitDelivery(ctx, awaited)
+	return fs.awaitDelivery(ctx, awaited)
 }
 
 // RefuseHolder applies fences on this shard.
-func (s *Shard) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
+func (fs Fences) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
 	if len(req.More) >= fencesPerCall {
 		return nil, api.Errorf(api.InvalidArgument, "more: send fewer than %d", fencesPerCall)
 	}
-	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) {
+	return &api.RefuseHolderResponse{}, fs.s.do(ctx, func(tx *catalog.Tx) {
 		tx.Refuse(req.Holder)
 		for _, holder := range req.More {
 			tx.Refuse(holder)

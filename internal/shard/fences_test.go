@@ -71,7 +71,7 @@ func (c *crowd) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) 
 			return nil, err
 		}
 	}
-	return c.shards[req.Shard].RefuseHolder(ctx, req)
+	return c.shards[req.Shard].Fences().RefuseHolder(ctx, req)
 }
 
 func (c *crowd) register(hosts int) (holders []string) {
@@ -83,7 +83,7 @@ func (c *crowd) register(hosts int) (holders []string) {
 }
 
 func (c *crowd) fence(ctx context.Context, holders ...string) error {
-	_, err := c.shards[0].FenceHosts(ctx, &api.FenceHostsRequest{Holders: holders}, func([]ids.Holder) error { return nil })
+	_, err := c.shards[0].Fences().FenceHosts(ctx, &api.FenceHostsRequest{Holders: holders}, func([]ids.Holder) error { return nil })
 	return shard.Explain(err)
 }
 

@@ -68,12 +68,12 @@ type alone struct {
 }
 
 func (a alone) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	reply, err := a.s.PrepareSnapshot(ctx, req)
+	reply, err := a.s.Names().PrepareSnapshot(ctx, req)
 	return reply, Explain(err)
 }
 
 func (a alone) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	reply, err := a.s.ClearSnapshot(ctx, req)
+	reply, err := a.s.Names().ClearSnapshot(ctx, req)
 	return reply, Explain(err)
 }
 
@@ -103,7 +103,7 @@ func newShard(ctx context.Context) (*Shard, []proto.Message) {
 	hold := must(s.AddLayers(ctx, &api.AddLayersRequest{Token: token(1), Holder: holder, Layers: specs})).Hold
 	snapshot := must(s.Publish(ctx, &api.PublishRequest{Token: token(2), Holder: holder, Head: hold.Layer})).Snapshot.Id
 	named := must(s.Publish(ctx, &api.PublishRequest{Token: token(4), Holder: holder, Head: hold.Layer, Labels: map[string]string{"a": "b"}})).Snapshot.Id
-	must(s.SetName(ctx, &api.SetNameRequest{Token: token(5), Name: "a:b", Snapshot: named}))
+	must(s.Names().SetName(ctx, &api.SetNameRequest{Token: token(5), Name: "a:b", Snapshot: named}))
 	creation := &api.CreateSandboxRequest{Token: token(20), Name: "default/box", Source: snapshot}
 	box := must(s.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Request: creation, Anchors: 1})).Sandbox
 	return s, []proto.Message{
@@ -154,7 +154,7 @@ func FuzzRequests(f *testing.F) {
 		try(t, data, s.Seal)
 		try(t, data, s.GetLayer)
 		try(t, data, s.GetSnapshot)
-		try(t, data, s.GetName)
+		try(t, data, s.Names().GetName)
 		try(t, data, s.GetSandbox)
 		try(t, data, s.ListShardSandboxes)
 		try(t, data, s.ListCheckpoints)
@@ -164,16 +164,16 @@ func FuzzRequests(f *testing.F) {
 		try(t, data, s.SetSandboxExpiry)
 		try(t, data, s.DeleteSandbox)
 		try(t, data, s.UndeleteSandbox)
-		try(t, data, s.ListNames)
+		try(t, data, s.Names().ListNames)
 		try(t, data, s.BeginChange)
-		try(t, data, s.SetName)
+		try(t, data, s.Names().SetName)
 		try(t, data, s.Release)
 		try(t, data, s.CancelPins)
-		try(t, data, s.DeleteSnapshot)
+		try(t, data, s.Deletions().DeleteSnapshot)
 		try(t, data, s.RegisterHost)
-		try(t, data, s.FenceHost)
+		try(t, data, s.Fences().FenceHost)
 		try(t, data, func(ctx context.Context, req *api.FenceHostsRequest) (*api.FenceHostsResponse, error) {
-			return s.FenceHosts(ctx, req, func([]ids.Holder) error { return nil })
+			return s.Fences().FenceHosts(ctx, req, func([]ids.Holder) error { return nil })
 		})
 		try(t, data, s.ListHolders)
 		try(t, data, s.ListShardHolds)

@@ -179,17 +179,17 @@ func (s *Shard) Tasks(batch int) []task.Task {
 		return 0, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.Drain(batch) })
 	}}
 	compare := task.Task{Name: "compare loads", Step: s.compareLoadsWhileAwake()}
-	trash := task.Task{Name: "empty the trash", Step: s.emptyTrash}
-	rename := task.Task{Name: "give names back", Step: s.DriveRenamings}
+	trash := task.Task{Name: "empty the trash", Step: s.Deletions().emptyTrash}
+	rename := task.Task{Name: "give names back", Step: s.Names().DriveRenamings}
 	if s.ID != 0 {
 		return []task.Task{drain, compare, trash, rename}
 	}
 	return []task.Task{
 		drain, compare, trash, rename,
-		{Name: "drive deletions", Step: s.driveUnnamings()},
-		{Name: "drive fences", Step: s.deliverAllFences},
-		{Name: "expire intents", Step: s.expireIntents},
+		{Name: "drive deletions", Step: s.Deletions().driveUnnamings()},
+		{Name: "drive fences", Step: s.Fences().deliverAllFences},
+		{Name: "expire intents", Step: s.Names().expireIntents},
 		{Name: "copy names", Step: (&nameCopier{Shard: s}).step},
-		{Name: "forget names' previous values", Step: s.forgetPrevious},
+		{Name: "forget names' previous values", Step: s.Names().forgetPrevious},
 	}
 }

@@ -23,7 +23,7 @@ func (p *pair) namedSnapshot() string {
 }
 
 func (p *pair) sendDeletion(req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	reply, err := p.shards[1].DeleteSnapshot(p.t.Context(), req)
+	reply, err := p.shards[1].Deletions().DeleteSnapshot(p.t.Context(), req)
 	return reply, shard.Explain(err)
 }
 
@@ -103,23 +103,23 @@ func TestANameStandsUntilItsSnapshotIsDeleted(t *testing.T) {
 	p, ctx := newPair(t), t.Context()
 	snapshot := p.namedSnapshot()
 	p.beginUnnaming(snapshot)
-	if got, err := p.shards[0].GetName(ctx, &api.GetNameRequest{Name: "a:b"}); got.GetSnapshot() != snapshot {
+	if got, err := p.shards[0].Names().GetName(ctx, &api.GetNameRequest{Name: "a:b"}); got.GetSnapshot() != snapshot {
 		t.Errorf("the name gives %v, %v", got, err)
 	}
-	if listed := must(p.shards[0].ListNames(ctx, &api.ListNamesRequest{})).Names; len(listed) != 1 {
+	if listed := must(p.shards[0].Names().ListNames(ctx, &api.ListNamesRequest{})).Names; len(listed) != 1 {
 		t.Errorf("the names are %v", listed)
 	}
 	taking := &api.SetNameRequest{Token: p.token(), Name: "a:b", Snapshot: p.publish(must(p.child(""))), Expected: new("")}
 	must(p.shards[0].BeginChange(ctx, &api.BeginChangeRequest{Token: taking.Token}))
-	if _, err := p.shards[0].SetName(ctx, taking); !errors.Is(err, names.ErrUnnaming) {
+	if _, err := p.shards[0].Names().SetName(ctx, taking); !errors.Is(err, names.ErrUnnaming) {
 		t.Errorf("taking the name gave %v", err)
 	}
 
 	p.do(1, func(tx *catalog.Tx) { tx.DropSnapshot(must(ids.ParseSnapshot(snapshot))) })
-	if got, err := p.shards[0].GetName(ctx, &api.GetNameRequest{Name: "a:b"}); api.ReasonOf(shard.Explain(err)) != api.NotFound {
+	if got, err := p.shards[0].Names().GetName(ctx, &api.GetNameRequest{Name: "a:b"}); api.ReasonOf(shard.Explain(err)) != api.NotFound {
 		t.Errorf("the name of a deleted snapshot gives %v, %v", got, err)
 	}
-	if listed := must(p.shards[0].ListNames(ctx, &api.ListNamesRequest{})).Names; len(listed) != 0 {
+	if listed := must(p.shards[0].Names().ListNames(ctx, &api.ListNamesRequest{})).Names; len(listed) != 0 {
 		t.Errorf("the names are %v after the deletion", listed)
 	}
 }

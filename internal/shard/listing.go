@@ -94,7 +94,7 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 
 func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	if req.GetTrashed() {
-		return s.trashReply(view, query, req.Sizes)
+		return s.Deletions().trashReply(view, query, req.Sizes)
 	}
 	settled := intent.SettledBelow(view.View)
 	snapshots, token := find(view.View, query)

@@ -47,13 +47,13 @@ func onKeepers(sideBySide task.Runner, call func(i int, keeper uint32) error) (e
 }
 
 // ReadNameCopy returns a keeper's copy of a name. It need not wait for the bucket, because shard 0 has shipped that value.
-func (s *Shard) ReadNameCopy(ctx context.Context, req *api.ReadNameCopyRequest) (*api.ReadNameCopyResponse, error) {
+func (ns Names) ReadNameCopy(ctx context.Context, req *api.ReadNameCopyRequest) (*api.ReadNameCopyResponse, error) {
 	f := newForm("get")
 	name := field(f, "name", req.Name, ids.ParseName)
 	if f.err != nil {
 		return nil, f.err
 	}
-	found, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Name, error) { return names.CopyOf(&tx.View, name), nil }))
+	found, err := decide(ctx, ns.s, early(func(tx *catalog.Tx) (schema.Name, error) { return names.CopyOf(&tx.View, name), nil }))
 	if found.Copy == 0 {
 		return &api.ReadNameCopyResponse{}, err
 	}
@@ -61,7 +61,7 @@ func (s *Shard) ReadNameCopy(ctx context.Context, req *api.ReadNameCopyRequest) 
 }
 
 // CopyNames stores or withdraws copies on a keeper.
-func (s *Shard) CopyNames(ctx context.Context, req *api.CopyNamesRequest) (*api.CopyNamesResponse, error) {
+func (ns Names) CopyNames(ctx context.Context, req *api.CopyNamesRequest) (*api.CopyNamesResponse, error) {
 	f := newForm("copy")
 	copies := names.Copies{Version: req.Version}
 	for _, n := range req.Names {
@@ -72,13 +72,13 @@ func (s *Shard) CopyNames(ctx context.Context, req *api.CopyNamesRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.CopyNamesResponse, error) {
+	return decide(ctx, ns.s, func(tx *catalog.Tx) (*api.CopyNamesResponse, error) {
 		tx.RestsOnItself() // No deposed group may confirm this.
 		return &api.CopyNamesResponse{Fresh: names.StoreCopies(tx, copies)}, nil
 	})
 }
 
-func (s *Shard) sendCopies(ctx context.Context, keeper uint32, copies names.Copies) (fresh bool, _ error) {
+func (ns Names) sendCopies(ctx context.Context, keeper uint32, copies names.Copies) (fresh bool, _ error) {
 	req := &api.CopyNamesRequest{Shard: keeper, Version: copies.Version}
 	for _, n := range copies.Names {
 		sent := &api.Name{Name: n.Name}
@@ -87,7 +87,7 @@ func (s *Shard) sendCopies(ctx context.Context, keeper uint32, copies names.Copi
 		}
 		req.Names = append(req.Names, sent)
 	}
-	reply, err := s.Peers.CopyNames(ctx, req)
+	reply, err := ns.s.Peers.CopyNames(ctx, req)
 	return reply.GetFresh(), err
 }
 
@@ -99,22 +99,22 @@ func changeNames[T any](ctx context.Context, s *Shard, change func(*catalog.Tx) 
 		if !undecided {
 			return result, err
 		}
-		if err := s.withdrawCopies(ctx, need.Names); err != nil {
+		if err := s.Names().withdrawCopies(ctx, need.Names); err != nil {
 			return result, err
 		}
 	}
 }
 
 // withdrawCopies waits only for the quicker keeper. The other is put right when the names are copied again.
-func (s *Shard) withdrawCopies(ctx context.Context, marked []schema.Name) error {
-	withdrawal, err := decide(ctx, s, early(func(tx *catalog.Tx) (names.Copies, error) { return names.BeginWithdrawal(tx, marked), nil }))
+func (ns Names) withdrawCopies(ctx context.Context, marked []schema.Name) error {
+	withdrawal, err := decide(ctx, ns.s, early(func(tx *catalog.Tx) (names.Copies, error) { return names.BeginWithdrawal(tx, marked), nil }))
 	if err != nil {
 		return err
 	}
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
-	errs := onKeepers(s.SideBySide, func(_ int, keeper uint32) error {
-		_, err := s.sendCopies(asking, keeper, withdrawal)
+	errs := onKeepers(ns.s.SideBySide, func(_ int, keeper uint32) error {
+		_, err := ns.sendCopies(asking, keeper, withdrawal)
 		if err == nil {
 			cancel()
 		}
@@ -123,7 +123,7 @@ func (s *Shard) withdrawCopies(ctx context.Context, marked []schema.Name) error 
 	if errs[0] != nil && errs[1] != nil {
 		return fmt.Errorf("a name can change only once shard %d or %d has dropped its copy: %v", names.Keepers[0], names.Keepers[1], errs[0])
 	}
-	return s.do(ctx, func(tx *catalog.Tx) {
+	return ns.s.do(ctx, func(tx *catalog.Tx) {
 		tx.AllowEarly() // If this is lost, so is the change that follows it.
 		names.NoteWithdrawn(tx, withdrawal)
 	})
@@ -182,7 +182,7 @@ func (c *nameCopier) deliver(ctx context.Context, offer names.Copies) error {
 func (c *nameCopier) sendToBoth(ctx context.Context, copies names.Copies) (stored bool, _ error) {
 	var fresh [len(names.Keepers)]bool
 	errs := onKeepers(c.SideBySide, func(i int, keeper uint32) (err error) {
-		fresh[i], err = c.sendCopies(ctx, keeper, copies)
+		fresh[i], err = c.Names().sendCopies(ctx, keeper, copies)
 		return err
 	})
 	err := cmp.Or(errs[:]...)

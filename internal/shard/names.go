@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -23,12 +24,12 @@ import (
 const raceAttempts = 4
 
 // SetName points a name at a snapshot, or removes it. It runs on shard 0.
-func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
-	return s.setName(ctx, req, false)
+func (ns Names) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
+	return ns.setName(ctx, req, false)
 }
 
 // setName is SetName, with catalog.Request.Restores.
-func (s *Shard) setName(ctx context.Context, req *api.SetNameRequest, restores bool) (*api.SetNameResponse, error) {
+func (ns Names) setName(ctx context.Context, req *api.SetNameRequest, restores bool) (*api.SetNameResponse, error) {
 	f := newForm("name")
 	naming := names.Request{
 		Name: field(f, "name", req.Name, ids.ParseName),
@@ -44,7 +45,7 @@ func (s *Shard) setName(ctx context.Context, req *api.SetNameRequest, restores b
 	}
 	var last names.Prepared
 	for attempt := 1; ; attempt++ {
-		previous, err := s.trySetName(ctx, naming, last)
+		previous, err := ns.trySetName(ctx, naming, last)
 		need, undecided := errors.AsType[names.NeedPrepare](err)
 		if !undecided || attempt == raceAttempts {
 			reply := &api.SetNameResponse{}
@@ -54,7 +55,7 @@ func (s *Shard) setName(ctx context.Context, req *api.SetNameRequest, restores b
 			return reply, err
 		}
 		last = names.Prepared{Intent: need.Intent}
-		_, err = s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: req.Snapshot, Intent: need.Intent})
+		_, err = ns.s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: req.Snapshot, Intent: need.Intent})
 		switch api.ReasonOf(err) {
 		case "":
 		case api.SnapshotDeleted:
@@ -68,26 +69,26 @@ func (s *Shard) setName(ctx context.Context, req *api.SetNameRequest, restores b
 }
 
 // trySetName runs the decision, and again if the name's last move had yet to be shipped.
-func (s *Shard) trySetName(ctx context.Context, naming names.Request, prepared names.Prepared) (ids.Snapshot, error) {
+func (ns Names) trySetName(ctx context.Context, naming names.Request, prepared names.Prepared) (ids.Snapshot, error) {
 	set := func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Set(tx, naming, prepared) }
-	previous, err := changeNames(ctx, s, set)
+	previous, err := changeNames(ctx, ns.s, set)
 	for errors.Is(err, names.ErrMoving) { // That answer has waited for the other move to be shipped.
-		previous, err = changeNames(ctx, s, set)
+		previous, err = changeNames(ctx, ns.s, set)
 	}
 	return previous, err
 }
 
 // PrepareSnapshot is the step of setting a name that runs on the snapshot's shard (I11).
-func (s *Shard) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	return s.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
+func (ns Names) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
+	return ns.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
 		tx.RestsOnItself() // Shard 0 makes a refusal final, so no deposed group may give it.
 		return &api.IntentResponse{}, names.Prepare(tx, id, req.Intent)
 	})
 }
 
 // ClearSnapshot is the step of a deletion that runs on shard 0.
-func (s *Shard) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	return s.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
+func (ns Names) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
+	return ns.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
 		tx.RestsOn(req.Intent) // A deposed group has never shipped a later one's intent, and knows nothing of its name.
 		if req.Unnaming != 0 {
 			return &api.IntentResponse{}, names.ClearForUnnaming(tx, id, req.Unnaming)
@@ -96,18 +97,18 @@ func (s *Shard) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.Intent
 	})
 }
 
-func (s *Shard) withIntent(ctx context.Context, req *api.Intent, step func(*catalog.Tx, ids.Snapshot) (*api.IntentResponse, error)) (*api.IntentResponse, error) {
+func (ns Names) withIntent(ctx context.Context, req *api.Intent, step func(*catalog.Tx, ids.Snapshot) (*api.IntentResponse, error)) (*api.IntentResponse, error) {
 	f := newForm("ticket")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	if f.err != nil {
 		return nil, f.err
 	}
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.IntentResponse, error) { return step(tx, id) })
+	return decide(ctx, ns.s, func(tx *catalog.Tx) (*api.IntentResponse, error) { return step(tx, id) })
 }
 
 // GetName says what a name points to. It runs on shard 0.
-func (s *Shard) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
-	return run[*api.GetNameResponse](ctx, s, &getNameCall{s: s, name: req.Name})
+func (ns Names) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
+	return run[*api.GetNameResponse](ctx, ns.s, &getNameCall{s: ns.s, name: req.Name})
 }
 
 type getNameCall struct {
@@ -137,7 +138,7 @@ func (c *getNameCall) Reply(ctx context.Context, decided error) (proto.Message, 
 		return nil, decided
 	}
 	if c.pending.Serial != 0 {
-		standing, err := c.s.standingNames(ctx, []schema.Name{{Name: c.name, Snapshot: c.pending}})
+		standing, err := c.s.Names().standingNames(ctx, []schema.Name{{Name: c.name, Snapshot: c.pending}})
 		if err != nil {
 			return nil, err
 		}
@@ -154,7 +155,7 @@ func (c *getNameCall) Reply(ctx context.Context, decided error) (proto.Message, 
 func (c *getNameCall) End() {}
 
 // ListNames runs on shard 0. A page token is the last name that it returned.
-func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
+func (ns Names) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
 	f := newForm("list")
 	prefix := f.text("prefix", req.Prefix, 0, maxName)
 	of := optional(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
@@ -164,7 +165,7 @@ func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.
 		return nil, f.err
 	}
 	var pending []schema.Name
-	listed, err := decide(ctx, s, func(tx *catalog.Tx) ([]schema.Name, error) {
+	listed, err := decide(ctx, ns.s, func(tx *catalog.Tx) ([]schema.Name, error) {
 		pending = slices.DeleteFunc(names.Pending(&tx.View), func(n schema.Name) bool {
 			ofAnother := of.Serial != 0 && n.Snapshot != of
 			return ofAnother || n.Name <= after || !strings.HasPrefix(n.Name, prefix)
@@ -174,7 +175,7 @@ func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	standing, err := s.standingNames(ctx, pending)
+	standing, err := ns.standingNames(ctx, pending)
 	listed = append(listed, standing...)
 	slices.SortFunc(listed, func(a, b schema.Name) int { return strings.Compare(a.Name, b.Name) })
 	reply := &api.ListNamesResponse{}
@@ -188,21 +189,42 @@ func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.
 	return reply, err
 }
 
+// standingNames returns those of some pending names whose snapshots are not deleted. A name goes at the moment at which its snapshot does.
+func (ns Names) standingNames(ctx context.Context, pending []schema.Name) (standing []schema.Name, _ error) {
+	isLive := map[ids.Snapshot]bool{}
+	for _, n := range pending {
+		if _, asked := isLive[n.Snapshot]; !asked {
+			if batch.WouldWait(ctx) {
+				return nil, ctx.Err()
+			}
+			snapshot, err := lookUp(ctx, neededLookUpTimeout, ns.s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: n.Snapshot.String()})
+			if err != nil && api.ReasonOf(err) != api.NotFound {
+				return nil, fmt.Errorf("asking whether %s has been deleted with its snapshot: %v", n.Name, err)
+			}
+			isLive[n.Snapshot] = err == nil && !snapshot.Deleted
+		}
+		if isLive[n.Snapshot] {
+			standing = append(standing, n)
+		}
+	}
+	return standing, nil
+}
+
 // expireIntents removes the intents of SetName calls that were abandoned half way.
-func (s *Shard) expireIntents(ctx context.Context) (time.Duration, error) {
-	if view := s.Arbiter.Committed(); !names.HasIntents(view.View) {
+func (ns Names) expireIntents(ctx context.Context) (time.Duration, error) {
+	if view := ns.s.Arbiter.Committed(); !names.HasIntents(view.View) {
 		return 10 * time.Second, view.Err()
 	}
-	return 10 * time.Second, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { names.ExpireIntents(tx, maxPage) })
+	return 10 * time.Second, ns.s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { names.ExpireIntents(tx, maxPage) })
 }
 
 // forgetPrevious removes the previous values of names whose moves are shipped.
-func (s *Shard) forgetPrevious(ctx context.Context) (time.Duration, error) {
+func (ns Names) forgetPrevious(ctx context.Context) (time.Duration, error) {
 	const interval = 10 * time.Second
-	if view := s.Arbiter.Committed(); !names.HasPrevious(view.View) {
+	if view := ns.s.Arbiter.Committed(); !names.HasPrevious(view.View) {
 		return interval, view.Err()
 	}
-	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (time.Duration, error) {
+	return arbiter.Decide(ctx, ns.s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (time.Duration, error) {
 		tx.Housekeeping()
 		if names.ForgetPrevious(tx, maxPage) > maxPage/2 {
 			return 0, nil

@@ -130,12 +130,12 @@ func (p *pair) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api
 }
 
 func (p *pair) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	reply, err := p.shards[1].PrepareSnapshot(ctx, req)
+	reply, err := p.shards[1].Names().PrepareSnapshot(ctx, req)
 	return reply, shard.Explain(err)
 }
 
 func (p *pair) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	reply, err := p.shards[0].ClearSnapshot(ctx, req)
+	reply, err := p.shards[0].Names().ClearSnapshot(ctx, req)
 	return reply, shard.Explain(err)
 }
 
@@ -305,7 +305,7 @@ func (p *pair) publish(head string) string {
 func (p *pair) name(snapshot string) {
 	token := p.token()
 	must(p.shards[0].BeginChange(p.t.Context(), &api.BeginChangeRequest{Token: token}))
-	must(p.shards[0].SetName(p.t.Context(), &api.SetNameRequest{Token: token, Name: "a:b", Snapshot: snapshot}))
+	must(p.shards[0].Names().SetName(p.t.Context(), &api.SetNameRequest{Token: token, Name: "a:b", Snapshot: snapshot}))
 }
 
 // collect returns how many layers of shard 0 are condemned once it has done its worst.

@@ -27,16 +27,16 @@ const renamingBatch = 32
 var finalForAName = []api.Reason{"", api.NameMoved, api.QuotaExceeded, api.SnapshotDeleted, api.NotFound}
 
 // GiveNameBack takes step 2. It runs on shard 0.
-func (s *Shard) GiveNameBack(ctx context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
-	if _, err := s.BeginChange(ctx, &api.BeginChangeRequest{Token: req.Token, IgnoreDate: true}); err != nil {
+func (ns Names) GiveNameBack(ctx context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
+	if _, err := ns.s.BeginChange(ctx, &api.BeginChangeRequest{Token: req.Token, IgnoreDate: true}); err != nil {
 		return nil, err
 	}
-	return s.setName(ctx, req, true)
+	return ns.setName(ctx, req, true)
 }
 
 // finishRenaming takes the steps after the first. It may run several times at once.
-func (s *Shard) finishRenaming(ctx context.Context, id ids.Snapshot) error {
-	owed, err := decide(ctx, s, func(tx *catalog.Tx) ([]schema.OwedName, error) { // The record must be safe before it has an effect (I15).
+func (ns Names) finishRenaming(ctx context.Context, id ids.Snapshot) error {
+	owed, err := decide(ctx, ns.s, func(tx *catalog.Tx) ([]schema.OwedName, error) { // The record must be safe before it has an effect (I15).
 		return tx.OwedNames(id.Serial), nil
 	})
 	if err != nil || len(owed) == 0 {
@@ -44,7 +44,7 @@ func (s *Shard) finishRenaming(ctx context.Context, id ids.Snapshot) error {
 	}
 	var failure error
 	for batch := range slices.Chunk(owed, renamingBatch) {
-		answered, err := s.giveNamesBack(ctx, id, batch)
+		answered, err := ns.giveNamesBack(ctx, id, batch)
 		if !answered {
 			return err
 		}
@@ -54,17 +54,17 @@ func (s *Shard) finishRenaming(ctx context.Context, id ids.Snapshot) error {
 }
 
 // giveNamesBack takes steps 2 and 3 for a batch. It reports whether shard 0 has answered for any of the names.
-func (s *Shard) giveNamesBack(ctx context.Context, id ids.Snapshot, batch []schema.OwedName) (answered bool, failure error) {
+func (ns Names) giveNamesBack(ctx context.Context, id ids.Snapshot, batch []schema.OwedName) (answered bool, failure error) {
 	outcomes := make([]error, len(batch))
 	var calls []func()
 	for i, n := range batch {
 		calls = append(calls, func() {
 			ctx, cancel := context.WithTimeout(ctx, 2*verifyTimeout)
 			defer cancel()
-			_, outcomes[i] = s.Peers.GiveNameBack(ctx, &api.SetNameRequest{Token: n.Token.String(), Name: n.Name, Snapshot: id.String(), Expected: new("")})
+			_, outcomes[i] = ns.s.Peers.GiveNameBack(ctx, &api.SetNameRequest{Token: n.Token.String(), Name: n.Name, Snapshot: id.String(), Expected: new("")})
 		})
 	}
-	s.SideBySide.Run(calls)
+	ns.s.SideBySide.Run(calls)
 	var done, spent []schema.OwedName
 	for i, err := range outcomes {
 		if slices.Contains(finalForAName, api.ReasonOf(err)) || api.Overtaken.In(err) {
@@ -79,20 +79,20 @@ func (s *Shard) giveNamesBack(ctx context.Context, id ids.Snapshot, batch []sche
 	if len(done)+len(spent) == 0 {
 		return false, failure
 	}
-	return true, cmp.Or(s.do(ctx, func(tx *catalog.Tx) { tx.SettleNames(id.Serial, done, spent) }), failure)
+	return true, cmp.Or(ns.s.do(ctx, func(tx *catalog.Tx) { tx.SettleNames(id.Serial, done, spent) }), failure)
 }
 
 // DriveRenamings is the step of a task that finishes the undeletions whose requests have stopped half way.
 // The snapshots take turns, so one that keeps failing holds up no other.
-func (s *Shard) DriveRenamings(ctx context.Context) (time.Duration, error) {
-	view := s.Arbiter.Committed()
-	waiting := catalog.AwaitingNames(view.View, s.lastRenamed, maxPage)
+func (ns Names) DriveRenamings(ctx context.Context) (time.Duration, error) {
+	view := ns.s.Arbiter.Committed()
+	waiting := catalog.AwaitingNames(view.View, ns.s.lastRenamed, maxPage)
 	if len(waiting) == 0 {
 		waiting = catalog.AwaitingNames(view.View, 0, maxPage)
 	}
 	for _, serial := range waiting {
-		s.lastRenamed = serial
-		if err := s.finishRenaming(ctx, ids.Snapshot{Shard: s.ID, Serial: serial}); err != nil {
+		ns.s.lastRenamed = serial
+		if err := ns.finishRenaming(ctx, ids.Snapshot{Shard: ns.s.ID, Serial: serial}); err != nil {
 			return time.Second, err
 		}
 	}

@@ -14,29 +14,29 @@ import (
 
 // RetireHolder runs on shard 0, for a holder whose last command has ended. If a listing has found no holds,
 // it tries to fence the holder without ending any. In any case it finishes an earlier try.
-func (s *Shard) RetireHolder(ctx context.Context, holder ids.Holder, seemsEmpty bool) error {
-	if view := s.Arbiter.Committed(); !seemsEmpty && view.ClosingRound(holder.Number) == 0 {
+func (fs Fences) RetireHolder(ctx context.Context, holder ids.Holder, seemsEmpty bool) error {
+	if view := fs.s.Arbiter.Committed(); !seemsEmpty && view.ClosingRound(holder.Number) == 0 {
 		return view.Err()
 	}
-	round, empty, err := s.sendRoundAfter(ctx, holder.Number, func(tx *catalog.Tx) {
+	round, empty, err := fs.sendRoundAfter(ctx, holder.Number, func(tx *catalog.Tx) {
 		if seemsEmpty {
 			registry.BeginRetiring(tx, holder.Number)
 		}
 	})
 	if round.Closes() { // A shard that has failed to answer does not count as empty, so the holder is then opened again.
-		_, _, err = s.sendRoundAfter(ctx, holder.Number, func(tx *catalog.Tx) { registry.EndRetiring(tx, holder, round, empty) })
+		_, _, err = fs.sendRoundAfter(ctx, holder.Number, func(tx *catalog.Tx) { registry.EndRetiring(tx, holder, round, empty) })
 	}
 	return err
 }
 
 // sendRoundAfter makes a change, and then tells every shard the holder's round, if it has one. It counts the shards that stay empty.
-func (s *Shard) sendRoundAfter(ctx context.Context, holder uint32, change func(*catalog.Tx)) (schema.ClosingRound, int, error) {
+func (fs Fences) sendRoundAfter(ctx context.Context, holder uint32, change func(*catalog.Tx)) (schema.ClosingRound, int, error) {
 	type goal struct {
 		round  schema.ClosingRound
 		shards int
 	}
 	// This waits until the round is shipped (W1), so no successor goes on with an earlier one.
-	g, err := decide(ctx, s, func(tx *catalog.Tx) (goal, error) {
+	g, err := decide(ctx, fs.s, func(tx *catalog.Tx) (goal, error) {
 		change(tx)
 		return goal{tx.ClosingRound(holder), tx.State.Shards}, nil
 	})
@@ -50,20 +50,20 @@ func (s *Shard) sendRoundAfter(ctx context.Context, holder uint32, change func(*
 	var calls []func()
 	for to := range g.shards {
 		calls = append(calls, func() {
-			reply, err := s.Peers.CloseHolder(ctx, &api.CloseHolderRequest{Shard: uint32(to), Holder: holder, Round: uint64(g.round)})
+			reply, err := fs.s.Peers.CloseHolder(ctx, &api.CloseHolderRequest{Shard: uint32(to), Holder: holder, Round: uint64(g.round)})
 			errs[to] = err
 			if err == nil && reply.StaysEmpty {
 				empty.Add(1)
 			}
 		})
 	}
-	s.SideBySide.Run(calls)
+	fs.s.SideBySide.Run(calls)
 	return g.round, int(empty.Load()), cmp.Or(errs...)
 }
 
 // CloseHolder closes this shard to a holder, or opens it again.
-func (s *Shard) CloseHolder(ctx context.Context, req *api.CloseHolderRequest) (*api.CloseHolderResponse, error) {
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.CloseHolderResponse, error) {
+func (fs Fences) CloseHolder(ctx context.Context, req *api.CloseHolderRequest) (*api.CloseHolderResponse, error) {
+	return decide(ctx, fs.s, func(tx *catalog.Tx) (*api.CloseHolderResponse, error) {
 		return &api.CloseHolderResponse{StaysEmpty: registry.EnterRound(tx, req.Holder, schema.ClosingRound(req.Round))}, nil
 	})
 }

@@ -22,14 +22,14 @@ func (m meddler) CloseHolder(ctx context.Context, req *api.CloseHolderRequest) (
 			return nil, err
 		}
 	}
-	return m.shards[req.Shard].CloseHolder(ctx, req)
+	return m.shards[req.Shard].Fences().CloseHolder(ctx, req)
 }
 
 // retires acts on a listing that has found no holds, and reports whether the holder is then fenced.
 func (p *pair) retires(before func(*api.CloseHolderRequest) error) bool {
 	s, holder := p.shards[0], must(ids.ParseHolder(p.holder))
 	s.Peers = meddler{p, before}
-	p.t.Log(s.RetireHolder(p.t.Context(), holder, true))
+	p.t.Log(s.Fences().RetireHolder(p.t.Context(), holder, true))
 	return len(s.Arbiter.Committed().Fenced(0, 1)) > 0
 }
 
@@ -82,7 +82,7 @@ func TestALateRequestDoesNotOpenAShardThatHasSaidItIsEmpty(t *testing.T) {
 	for _, s := range p.shards {
 		for _, round := range []uint64{3, 2, 1} {
 			req := &api.CloseHolderRequest{Holder: must(ids.ParseHolder(p.holder)).Number, Round: round}
-			if empty := must(s.CloseHolder(t.Context(), req)).StaysEmpty; empty != (round == 3) {
+			if empty := must(s.Fences().CloseHolder(t.Context(), req)).StaysEmpty; empty != (round == 3) {
 				t.Errorf("in round %d, shard %d says %t", round, s.ID, empty)
 			}
 		}

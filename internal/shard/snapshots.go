@@ -138,7 +138,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 		return nil, f.err
 	}
 	if req.OrTrashed {
-		return s.getEvenIfTrashed(ctx, id)
+		return s.Deletions().getEvenIfTrashed(ctx, id)
 	}
 	var checked *api.Snapshot
 	if req.OnlyIfIntact {

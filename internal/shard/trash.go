@@ -46,14 +46,14 @@ func (f *form) stay(req *api.DeleteSnapshotRequest) catalog.Stay {
 }
 
 // UndeleteSnapshot brings a snapshot back from the trash.
-func (s *Shard) UndeleteSnapshot(ctx context.Context, req *api.UndeleteSnapshotRequest) (*api.UndeleteSnapshotResponse, error) {
+func (ds Deletions) UndeleteSnapshot(ctx context.Context, req *api.UndeleteSnapshotRequest) (*api.UndeleteSnapshotResponse, error) {
 	f := newForm("undelete")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	formerNames := f.removedNames(req.Names)
 	if f.err != nil {
 		return nil, f.err
 	}
-	snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) {
+	snapshot, err := decide(ctx, ds.s, func(tx *catalog.Tx) (schema.Snapshot, error) {
 		return tx.Undelete(id, req.Undeletions, formerNames)
 	})
 	if errors.Is(err, schema.SnapshotDeleted) {
@@ -63,7 +63,7 @@ func (s *Shard) UndeleteSnapshot(ctx context.Context, req *api.UndeleteSnapshotR
 		return nil, err
 	}
 	if len(formerNames) > 0 {
-		if err := s.finishRenaming(ctx, id); err != nil {
+		if err := ds.s.Names().finishRenaming(ctx, id); err != nil {
 			return nil, err
 		}
 	}
@@ -74,10 +74,10 @@ var errNotInTrash = fmt.Errorf("%w for good, and is not in the trash", schema.Sn
 
 // getEvenIfTrashed is GetSnapshot for a snapshot that may be in the trash. It first finishes an interrupted undeletion,
 // because an SDK that finds the snapshot back reports that undeletion as done.
-func (s *Shard) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.GetSnapshotResponse, error) {
-	s.replacements.beforeShowing(id, "", s.Admission.readersWait)
+func (ds Deletions) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.GetSnapshotResponse, error) {
+	ds.s.replacements.beforeShowing(id, "", ds.s.Admission.readersWait)
 	owesNames := false
-	reply, err := decide(ctx, s, func(tx *catalog.Tx) (*api.GetSnapshotResponse, error) {
+	reply, err := decide(ctx, ds.s, func(tx *catalog.Tx) (*api.GetSnapshotResponse, error) {
 		snapshot, err := tx.Snapshot(id)
 		found := snapshotReply(snapshot)
 		if t, trashed := tx.Trashed(id.Serial); trashed {
@@ -87,8 +87,8 @@ func (s *Shard) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.Get
 		} else if err != nil {
 			return nil, err
 		}
-		_, found.Missing = s.findingIn(&tx.View, tx.State, snapshot.Head)
-		reply := &api.GetSnapshotResponse{Snapshot: found, Chain: s.layersReply(sealedLayers(tx.Chain(snapshot.Head)))}
+		_, found.Missing = ds.s.findingIn(&tx.View, tx.State, snapshot.Head)
+		reply := &api.GetSnapshotResponse{Snapshot: found, Chain: ds.s.layersReply(sealedLayers(tx.Chain(snapshot.Head)))}
 		found.UndeletedUnixMs = catalog.LifespanOf(&tx.View, snapshot).Undeleted
 		if snapshot.Undeletions > 0 {
 			owesNames = len(tx.OwedNames(id.Serial)) > 0
@@ -96,7 +96,7 @@ func (s *Shard) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.Get
 		return reply, nil
 	})
 	if err == nil && owesNames {
-		err = s.finishRenaming(ctx, id)
+		err = ds.s.Names().finishRenaming(ctx, id)
 	}
 	if err != nil {
 		return nil, err
@@ -105,15 +105,15 @@ func (s *Shard) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.Get
 }
 
 // trashReply is a page of a listing of the trash.
-func (s *Shard) trashReply(view catalog.Committed, query names.Query, sizes bool) (*api.ListSnapshotsResponse, error) {
+func (ds Deletions) trashReply(view catalog.Committed, query names.Query, sizes bool) (*api.ListSnapshotsResponse, error) {
 	reply := &api.ListSnapshotsResponse{}
 	found, next := names.FindTrashed(view.View, query)
 	if next != 0 {
-		reply.NextPageToken = ids.Snapshot{Shard: s.ID, Serial: next}.String()
+		reply.NextPageToken = ids.Snapshot{Shard: ds.s.ID, Serial: next}.String()
 	}
 	for _, t := range found {
 		listed := trashedReply(t)
-		sizing := s.Arbiter.Committed()
+		sizing := ds.s.Arbiter.Committed()
 		if sizes {
 			for _, e := range sizing.Chain(t.Snapshot.Head) {
 				listed.Size += e.Spec.Size
@@ -139,7 +139,7 @@ func trashedReply(t schema.Trashed) *api.Snapshot {
 }
 
 // SetTrash records a namespace's least time in the trash. It runs on shard 0, and the other shards hear of it with their next report.
-func (s *Shard) SetTrash(ctx context.Context, req *api.SetTrashRequest) (*api.SetTrashResponse, error) {
+func (ds Deletions) SetTrash(ctx context.Context, req *api.SetTrashRequest) (*api.SetTrashResponse, error) {
 	f := newForm("trash")
 	namespace := f.settingsNamespace(req.Namespace, req.LeastTrashMs != 0)
 	least := f.trashFor("least_trash_ms", req.LeastTrashMs)
@@ -148,7 +148,7 @@ func (s *Shard) SetTrash(ctx context.Context, req *api.SetTrashRequest) (*api.Se
 		return nil, f.err
 	}
 	byUser := certs.Role(req.Caller.GetRole()) == certs.User
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.SetTrashResponse, error) {
+	return decide(ctx, ds.s, func(tx *catalog.Tx) (*api.SetTrashResponse, error) {
 		return &api.SetTrashResponse{}, tx.ChangeOnce(request, catalog.Setting("trash "+namespace), func() error {
 			if present := tx.Usage().Namespace(namespace).LeastTrashMs; byUser && least < present {
 				return api.Errorf(api.PermissionDenied, "the namespace keeps its trash for %v, and only an admin may shorten that", time.Duration(present)*time.Millisecond)

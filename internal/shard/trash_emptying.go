@@ -14,8 +14,8 @@ import (
 const emptyingBatch = 128
 
 // emptyTrash drops a batch of the snapshots whose stay has ended.
-func (s *Shard) emptyTrash(ctx context.Context) (time.Duration, error) {
-	view := s.Arbiter.Committed()
+func (ds Deletions) emptyTrash(ctx context.Context) (time.Duration, error) {
+	view := ds.s.Arbiter.Committed()
 	state := view.State()
 	if expiry.MayRetain(&state) != nil {
 		return task.Idle(ctx, time.Second), view.Err()
@@ -25,7 +25,7 @@ func (s *Shard) emptyTrash(ctx context.Context) (time.Duration, error) {
 	if len(serials) == 0 {
 		return task.Idle(ctx, time.Second), view.Err()
 	}
-	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (time.Duration, error) {
+	return arbiter.Decide(ctx, ds.s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (time.Duration, error) {
 		// A shard that has gone back in time may have forgotten an undeletion, so the trash waits whenever retention does.
 		if expiry.MayRetain(tx.State) != nil {
 			return time.Second, nil

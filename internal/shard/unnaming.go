@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -36,7 +35,7 @@ func (f *form) removedNames(texts []string) (parsed []string) {
 }
 
 // DeleteNamedSnapshot removes a snapshot's names and has it deleted. It runs on shard 0.
-func (s *Shard) DeleteNamedSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+func (ds Deletions) DeleteNamedSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
 	f := newForm("delete")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	allowed := f.removedNames(req.Names)
@@ -44,32 +43,32 @@ func (s *Shard) DeleteNamedSnapshot(ctx context.Context, req *api.DeleteSnapshot
 	if err := cmp.Or(f.err, err); err != nil {
 		return nil, err
 	}
-	begun, err := changeNames(ctx, s, func(tx *catalog.Tx) (schema.Unnaming, error) {
+	begun, err := changeNames(ctx, ds.s, func(tx *catalog.Tx) (schema.Unnaming, error) {
 		return names.BeginUnnaming(tx, id, allowed, string(encoded))
 	})
 	if err != nil {
 		return nil, err
 	}
-	return s.finishUnnaming(ctx, begun)
+	return ds.finishUnnaming(ctx, begun)
 }
 
 // DeleteUnnamedSnapshot is the deletion that shard 0 sends once it has removed the names.
-func (s *Shard) DeleteUnnamedSnapshot(ctx context.Context, req *api.DeleteUnnamedSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+func (ds Deletions) DeleteUnnamedSnapshot(ctx context.Context, req *api.DeleteUnnamedSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
 	if req.Request == nil || req.Unnaming == 0 {
 		return nil, api.Errorf(api.InvalidArgument, "request: give the deletion, and the serial of its record")
 	}
-	return s.deleteSnapshot(ctx, req.Request, req.Unnaming)
+	return ds.deleteSnapshot(ctx, req.Request, req.Unnaming)
 }
 
 // finishUnnaming takes the steps after the first, and returns the deletion's outcome. It may run several times at once.
-func (s *Shard) finishUnnaming(ctx context.Context, u schema.Unnaming) (*api.DeleteSnapshotResponse, error) {
+func (ds Deletions) finishUnnaming(ctx context.Context, u schema.Unnaming) (*api.DeleteSnapshotResponse, error) {
 	end := func(stays bool) error {
-		_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, names.EndUnnaming(tx, u, stays) })
+		_, err := decide(ctx, ds.s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, names.EndUnnaming(tx, u, stays) })
 		return err
 	}
 	deletion := &api.DeleteUnnamedSnapshotRequest{Request: stored[api.DeleteSnapshotRequest](u.Request), Unnaming: u.Serial}
 	deletion.Request.Names = u.Names
-	reply, refusal := s.Peers.DeleteUnnamedSnapshot(ctx, deletion)
+	reply, refusal := ds.s.Peers.DeleteUnnamedSnapshot(ctx, deletion)
 	if api.ReasonOf(refusal).Retryable() {
 		return nil, fmt.Errorf("asking the snapshot's shard: %v", refusal)
 	}
@@ -79,11 +78,11 @@ func (s *Shard) finishUnnaming(ctx context.Context, u schema.Unnaming) (*api.Del
 	if api.ReasonOf(refusal) == api.SnapshotNamed { // Another attempt has given up, and only it knows why.
 		refusal = errFinishedElsewhere
 	}
-	intent, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) { return names.GiveUpUnnaming(tx, u), nil })
+	intent, err := decide(ctx, ds.s, func(tx *catalog.Tx) (uint64, error) { return names.GiveUpUnnaming(tx, u), nil })
 	if intent == 0 || err != nil {
 		return nil, cmp.Or(err, errFinishedElsewhere)
 	}
-	_, err = s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: u.Snapshot.String(), Intent: intent})
+	_, err = ds.s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: u.Snapshot.String(), Intent: intent})
 	switch api.ReasonOf(err) {
 	case "":
 		return reply, cmp.Or(end(true), refusal)
@@ -93,39 +92,18 @@ func (s *Shard) finishUnnaming(ctx context.Context, u schema.Unnaming) (*api.Del
 	return nil, fmt.Errorf("asking the snapshot's shard: %v", err)
 }
 
-// standingNames returns those of some pending names whose snapshots are not deleted. A name goes at the moment at which its snapshot does.
-func (s *Shard) standingNames(ctx context.Context, pending []schema.Name) (standing []schema.Name, _ error) {
-	isLive := map[ids.Snapshot]bool{}
-	for _, n := range pending {
-		if _, asked := isLive[n.Snapshot]; !asked {
-			if batch.WouldWait(ctx) {
-				return nil, ctx.Err()
-			}
-			snapshot, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: n.Snapshot.String()})
-			if err != nil && api.ReasonOf(err) != api.NotFound {
-				return nil, fmt.Errorf("asking whether %s has been deleted with its snapshot: %v", n.Name, err)
-			}
-			isLive[n.Snapshot] = err == nil && !snapshot.Deleted
-		}
-		if isLive[n.Snapshot] {
-			standing = append(standing, n)
-		}
-	}
-	return standing, nil
-}
-
 // UnchargeGoneNames finishes the deletions that have removed names of a namespace together with their snapshots.
 // Those names stay charged until the record ends, and a retry may have confirmed the deletion before that. It runs on shard 0.
-func (s *Shard) UnchargeGoneNames(ctx context.Context, namespace string) error {
+func (ds Deletions) UnchargeGoneNames(ctx context.Context, namespace string) error {
 	owner := tenants.Namespace(cmp.Or(namespace, defaultNamespace))
-	records, err := decide(ctx, s, func(tx *catalog.Tx) ([]schema.Unnaming, error) { return names.ChargedTo(&tx.View, owner), nil })
+	records, err := decide(ctx, ds.s, func(tx *catalog.Tx) ([]schema.Unnaming, error) { return names.ChargedTo(&tx.View, owner), nil })
 	if err != nil {
 		return err
 	}
 	for _, u := range records {
-		standing, err := s.standingNames(ctx, []schema.Name{{Name: u.Names[0], Snapshot: u.Snapshot}})
+		standing, err := ds.s.Names().standingNames(ctx, []schema.Name{{Name: u.Names[0], Snapshot: u.Snapshot}})
 		if err == nil && len(standing) == 0 {
-			_, err = s.finishUnnaming(ctx, u)
+			_, err = ds.finishUnnaming(ctx, u)
 		}
 		if api.ReasonOf(err).Retryable() { // Any other outcome has ended the record.
 			return err
@@ -137,12 +115,12 @@ func (s *Shard) UnchargeGoneNames(ctx context.Context, namespace string) error {
 var errFinishedElsewhere = errors.New("another attempt has finished this deletion; ask again for its outcome")
 
 // driveUnnamings returns the step of a task that finishes the deletions whose requests have stopped half way.
-func (s *Shard) driveUnnamings() func(context.Context) (time.Duration, error) {
+func (ds Deletions) driveUnnamings() func(context.Context) (time.Duration, error) {
 	var seenBelow uint64 // A newer record is left to its own request for one more step.
 	// A step tries a shard only until it fails. The records that have failed least come first, in case the fault is with one of them.
 	failures := map[uint64]int{}
 	return func(ctx context.Context) (time.Duration, error) {
-		view := s.Arbiter.Committed()
+		view := ds.s.Arbiter.Committed()
 		var failure error
 		failed := map[ids.Shard]bool{}
 		records := view.Unnamings(maxPage)
@@ -154,11 +132,11 @@ func (s *Shard) driveUnnamings() func(context.Context) (time.Duration, error) {
 			if u.Serial >= seenBelow || failed[u.Snapshot.Shard] {
 				continue
 			}
-			if err := s.do(ctx, func(*catalog.Tx) {}); err != nil { // The record must be safe before it has an effect (I15).
+			if err := ds.s.do(ctx, func(*catalog.Tx) {}); err != nil { // The record must be safe before it has an effect (I15).
 				return 0, err
 			}
 			asking, cancel := context.WithTimeout(ctx, 2*verifyTimeout)
-			_, err := s.finishUnnaming(asking, u)
+			_, err := ds.finishUnnaming(asking, u)
 			cancel()
 			if api.ReasonOf(err).Retryable() && !errors.Is(err, errFinishedElsewhere) {
 				failed[u.Snapshot.Shard] = true

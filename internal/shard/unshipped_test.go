@@ -79,7 +79,7 @@ func TestNoShardHearsOfATimeInTheTrashThatIsNotShipped(t *testing.T) {
 	s := newEarlyShard(t)
 	token := numberedToken(3).String()
 	must(s.BeginChange(t.Context(), &api.BeginChangeRequest{Token: token}))
-	must(s.SetTrash(t.Context(), &api.SetTrashRequest{Token: token, Namespace: "a", LeastTrashMs: 1}))
+	must(s.Deletions().SetTrash(t.Context(), &api.SetTrashRequest{Token: token, Namespace: "a", LeastTrashMs: 1}))
 	if !s.waitsForWhatIsUnshipped(func() { must(s.ReportUsage(t.Context(), &api.UsageReport{Shard: 1, Serial: 1})) }) {
 		t.Error("the setting left shard 0 before it was shipped")
 	}
@@ -108,9 +108,9 @@ func TestASquashMovesNoNameUntilEveryShardHasABase(t *testing.T) {
 	must(s.BeginChange(t.Context(), &api.BeginChangeRequest{Token: token, ToCopy: true}))
 	s.commit(func(tx *catalog.Tx) { tx.State.Migration = schema.Migration{From: 10} })
 	move := &api.SetNameRequest{Token: token, Name: "a:b", Snapshot: s.snapshot, Expected: new("")}
-	if _, err := s.SetName(t.Context(), move); !errors.Is(err, catalog.ErrSquashInUpgrade) {
+	if _, err := s.Names().SetName(t.Context(), move); !errors.Is(err, catalog.ErrSquashInUpgrade) {
 		t.Fatalf("during the upgrade, the move got %v", err)
 	}
 	s.commit(migrate.NoteBases)
-	must(s.SetName(t.Context(), move))
+	must(s.Names().SetName(t.Context(), move))
 }

@@ -70,9 +70,9 @@ func (p peers) CopyNames(ctx context.Context, req *api.CopyNamesRequest) (*api.C
 		p.n.w.reach(firstCopyStays)
 		return nil, errNoReply
 	}
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).CopyNames, req, saying("CopyNames %d of version %d", len(req.Names), req.Version))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Names, shard.Names.CopyNames), req, saying("CopyNames %d of version %d", len(req.Names), req.Version))
 }
 
 func (p peers) ReadNameCopy(_ context.Context, req *api.ReadNameCopyRequest) (*api.ReadNameCopyResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ReadNameCopy, req, saying("ReadNameCopy %s", req.Name))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Names, shard.Names.ReadNameCopy), req, saying("ReadNameCopy %s", req.Name))
 }

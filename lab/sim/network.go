@@ -169,6 +169,11 @@ func relay[Q, R any](p peers, to ids.Shard, call func(*shard.Shard, context.Cont
 	return post(p, to, what, func(n *node) (R, error) { return call(n.Shard, context.Background(), req) })
 }
 
+// of makes a method of one of a shard's jobs look like the shard's own.
+func of[Job, Req, Reply any](job func(*shard.Shard) Job, call func(Job, context.Context, Req) (Reply, error)) func(*shard.Shard, context.Context, Req) (Reply, error) {
+	return func(s *shard.Shard, ctx context.Context, req Req) (Reply, error) { return call(job(s), ctx, req) }
+}
+
 func post[R any](p peers, to ids.Shard, what func() string, serve func(*node) (R, error)) (none R, _ error) {
 	if p.n.stopped {
 		return none, errNoReply
@@ -228,15 +233,15 @@ func (p peers) JoinShard(_ context.Context, req *api.JoinShardRequest) (*api.Joi
 }
 
 func (p peers) RefuseHolder(_ context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).RefuseHolder, req, saying("RefuseHolder number %d and %v", req.Holder, req.More))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Fences, shard.Fences.RefuseHolder), req, saying("RefuseHolder number %d and %v", req.Holder, req.More))
 }
 
 func (p peers) PrepareSnapshot(_ context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	return relay(p, shardOf(req.Snapshot), (*shard.Shard).PrepareSnapshot, req, saying("PrepareSnapshot %s with %d", req.Snapshot, req.Intent))
+	return relay(p, shardOf(req.Snapshot), of((*shard.Shard).Names, shard.Names.PrepareSnapshot), req, saying("PrepareSnapshot %s with %d", req.Snapshot, req.Intent))
 }
 
 func (p peers) ClearSnapshot(_ context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	return relay(p, 0, (*shard.Shard).ClearSnapshot, req, saying("ClearSnapshot %s up to %d", req.Snapshot, req.Intent))
+	return relay(p, 0, of((*shard.Shard).Names, shard.Names.ClearSnapshot), req, saying("ClearSnapshot %s up to %d", req.Snapshot, req.Intent))
 }
 
 func (p peers) FindLink(_ context.Context, req *api.FindLinkRequest) (*api.FindLinkResponse, error) {

@@ -60,6 +60,9 @@ func (c *shardHistory) isForeign() bool { return c.state().Mode == schema.ModeSu
 // and it takes the place of arbiter.Loop itself.
 type node struct {
 	*shard.Shard
+	shard.Names
+	shard.Deletions
+	shard.Fences
 	collector *collector.Collector
 	owner     *ownership.Owner
 
@@ -155,6 +158,7 @@ func (n *node) start() (err error) {
 		return err
 	}
 	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, ColdStart: n.replica.ColdStart()}
+	n.Names, n.Deletions, n.Fences = n.Shard.Names(), n.Shard.Deletions(), n.Shard.Fences()
 	n.KeptSince = n.replica.KeptSince()
 	n.owner = ownership.New(ownership.Options{
 		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Clock: n, Log: slog.New(slog.DiscardHandler),

@@ -293,12 +293,12 @@ func (w *world) checkNameOf(s *recycled) string {
 }
 
 func (p peers) DeleteNamedSnapshot(_ context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	return relay(p, 0, (*shard.Shard).DeleteNamedSnapshot, req, saying("DeleteNamedSnapshot %s", req.Snapshot))
+	return relay(p, 0, of((*shard.Shard).Deletions, shard.Deletions.DeleteNamedSnapshot), req, saying("DeleteNamedSnapshot %s", req.Snapshot))
 }
 
 func (p peers) DeleteUnnamedSnapshot(_ context.Context, req *api.DeleteUnnamedSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
 	id := req.Request.Snapshot
-	return relay(p, shardOf(id), (*shard.Shard).DeleteUnnamedSnapshot, req, saying("DeleteUnnamedSnapshot %s under %d", id, req.Unnaming))
+	return relay(p, shardOf(id), of((*shard.Shard).Deletions, shard.Deletions.DeleteUnnamedSnapshot), req, saying("DeleteUnnamedSnapshot %s under %d", id, req.Unnaming))
 }
 
 func (p peers) ConfirmSuccessors(_ context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {

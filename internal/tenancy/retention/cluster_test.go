@@ -47,6 +47,9 @@ type testCluster struct {
 // A testNode leads one shard.
 type testNode struct {
 	*shard.Shard
+	shard.Names
+	shard.Deletions
+	shard.Fences
 	cluster  *testCluster
 	rows     *memory.Shard
 	order    *arbiter.Order
@@ -125,6 +128,7 @@ func newTestCluster(t testing.TB, shards int) *testCluster {
 	for id := range shards {
 		n := &testNode{cluster: c, rows: memory.New()}
 		n.Shard = &shard.Shard{ID: ids.Shard(id), Arbiter: n, Store: fullStore{}, Peers: c}
+		n.Names, n.Deletions, n.Fences = n.Shard.Names(), n.Shard.Deletions(), n.Shard.Fences()
 		n.begin()
 		n.do(func(tx *catalog.Tx) { registry.Join(tx, "secret", shards, c.now-window.Milliseconds()) })
 		c.nodes = append(c.nodes, n)
@@ -290,4 +294,9 @@ func (c *testCluster) worker(n *testNode, sizes Sizes) *Worker {
 		Remote: func(_ context.Context, url string) (int64, error) { return clockOf(url), nil },
 	}
 	return &Worker{Shard: n.ID, Arbiter: n, Cluster: c, Now: clocks.Now, Sizes: sizes, TokenWindow: window}
+}
+
+// of makes a method of one of a shard's jobs look like the shard's own.
+func of[Job, Req, Reply any](job func(*shard.Shard) Job, call func(Job, context.Context, Req) (Reply, error)) func(*shard.Shard, context.Context, Req) (Reply, error) {
+	return func(s *shard.Shard, ctx context.Context, req Req) (Reply, error) { return call(job(s), ctx, req) }
 }

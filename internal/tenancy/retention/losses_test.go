@@ -51,6 +51,7 @@ func TestAShardRemembersAnotherShardsLoss(t *testing.T) {
 		"it gets a new leader": {meanwhile: func(n *testNode) {
 			n.begin()
 			n.Shard = &shard.Shard{ID: n.ID, Arbiter: n, Store: n.Store, Peers: n.Peers}
+			n.Names, n.Deletions, n.Fences = n.Shard.Names(), n.Shard.Deletions(), n.Shard.Fences()
 			must(0, n.Start(t.Context(), 2))
 		}},
 		"very many layers are lost": {otherLosses: 10_000, meanwhile: func(*testNode) {}},

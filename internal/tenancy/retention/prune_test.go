@@ -15,7 +15,7 @@ func (c *testCluster) GetSnapshot(_ context.Context, req *api.GetSnapshotRequest
 }
 
 func (c *testCluster) DeleteSnapshot(_ context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	return send(c.nodeOf(req.Snapshot), "DeleteSnapshot", (*shard.Shard).DeleteSnapshot, req)
+	return send(c.nodeOf(req.Snapshot), "DeleteSnapshot", of((*shard.Shard).Deletions, shard.Deletions.DeleteSnapshot), req)
 }
 
 var pruneSizes = Sizes{Page: 2, Batch: 2, Memory: 1 << 20, Pruned: 3, AtOnce: 1}

@@ -10,15 +10,15 @@ import (
 )
 
 func (c *testCluster) GiveNameBack(_ context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
-	return send(c.nodes[0], "GiveNameBack", (*shard.Shard).GiveNameBack, req)
+	return send(c.nodes[0], "GiveNameBack", of((*shard.Shard).Names, shard.Names.GiveNameBack), req)
 }
 
 func (c *testCluster) DeleteNamedSnapshot(_ context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	return send(c.nodes[0], "DeleteNamedSnapshot", (*shard.Shard).DeleteNamedSnapshot, req)
+	return send(c.nodes[0], "DeleteNamedSnapshot", of((*shard.Shard).Deletions, shard.Deletions.DeleteNamedSnapshot), req)
 }
 
 func (c *testCluster) DeleteUnnamedSnapshot(_ context.Context, req *api.DeleteUnnamedSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	return send(c.nodeOf(req.Request.Snapshot), "DeleteUnnamedSnapshot", (*shard.Shard).DeleteUnnamedSnapshot, req)
+	return send(c.nodeOf(req.Request.Snapshot), "DeleteUnnamedSnapshot", of((*shard.Shard).Deletions, shard.Deletions.DeleteUnnamedSnapshot), req)
 }
 
 // The caller dies once the snapshot is back, and shard 0 is out of reach for longer than a token or the hour of grace lasts.

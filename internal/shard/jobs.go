@@ -1,0 +1,22 @@
+package shard
+
+// Each of these types does one job of a Shard. They use its arbiter, its peers and its reads.
+// Like the Shard's, their exported methods are the API's calls.
+
+// Names sets, resolves and copies snapshots' names (I11).
+type Names struct{ s *Shard }
+
+// Deletions deletes snapshots, with their names, and keeps the trash (I17).
+type Deletions struct{ s *Shard }
+
+// Fences ends holders, and tells every shard (I9).
+type Fences struct{ s *Shard }
+
+// Names returns the part of the shard that deals with names.
+func (s *Shard) Names() Names { return Names{s} }
+
+// Deletions returns the part of the shard that deletes and undeletes snapshots.
+func (s *Shard) Deletions() Deletions { return Deletions{s} }
+
+// Fences returns the part of the shard that fences and retires holders.
+func (s *Shard) Fences() Fences { return Fences{s} }
