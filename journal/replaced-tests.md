@@ -627,3 +627,10 @@ A write to part of an uncached block now [goes on after a second](an-hour-withou
 | Test | What became of it |
 |---|---|
 | `TestWaitingRequestsDelayNoOtherVolume`, `TestWaitingWritesOnAFullDiskDelayNoOtherVolume`, `TestAWriteThatWaitsIsNoFailure`, `TestAServerThatWaitsToSyncAFileCanBeKilled` | Their agents get `--partial-write-wait=1h`. Nothing else has changed. |
+
+## Two open bugs of the agent
+
+| Test | What became of it |
+|---|---|
+| `TestVMsThatReadEachOthersVolumesAreSuspended` | It was marked as failing, and suspended one VM while the other ran on with its drive. That is refused on purpose. `TestVMsThatReadEachOthersVolumesAreSuspendedTogether` requires that refusal, suspends both at once, and resumes both. |
+| `TestStatusNamesAHostAtRiskThroughItsAgentsRestart` | It is a plain test now, and watches for 12 s in place of 3, so that it covers the end of the inherited list. |

@@ -16,7 +16,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -130,7 +129,7 @@ type agent struct {
 	trackers  vmm.Trackers
 	cores     *resume.IdleMeter
 	peers     *peers.Swarm
-	kinds     atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
+	kinds     reportedKinds
 
 	importRoom importRoom
 
@@ -238,10 +237,11 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 
 // start adopts the volumes of the last server, and begins to serve them.
 func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *fusedev.Pusher) error {
+	a.kinds.load(a.State)
 	var err error
 	a.life, err = life.Begin(ctx, life.Options{
 		Path: filepath.Join(a.State, "life.json"), Client: a.Client, Host: a.Host, Health: &a.health, Log: a.Log,
-		Problems: a.lastKinds,
+		Problems: a.kinds.last,
 	})
 	if err != nil {
 		return err

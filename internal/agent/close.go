@@ -78,9 +78,10 @@ func (a *agent) awaitUnused(ctx context.Context, v *volume.Volume) error {
 	return awaitNoUse(ctx, v, a.describeUse)
 }
 
-// awaitNoOtherVM is awaitUnused for a volume whose own VMM still runs.
+// awaitNoOtherVM is awaitUnused for a volume whose own VMM still runs. The VMs that are being suspended too
+// do not count, or two that read each other's volumes would each wait for the other. The close still waits for them.
 func (a *agent) awaitNoOtherVM(ctx context.Context, v *volume.Volume, own int) error {
-	return awaitNoUse(ctx, v, func(v *volume.Volume) string { return a.fs.DescribeOtherVM(v, own) })
+	return awaitNoUse(ctx, v, func(v *volume.Volume) string { return a.fs.DescribeOtherVM(v, append(a.suspendingVMMs(), own)...) })
 }
 
 func awaitNoUse(ctx context.Context, v *volume.Volume, describe func(*volume.Volume) string) error {

@@ -1,14 +1,15 @@
 package agent_test
 
 import (
-	"strings"
+	"errors"
 	"testing"
 
-	"github.com/tidemark/tidemark/lab/knownbug"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/api"
 )
 
-func TestVMsThatReadEachOthersVolumesAreSuspended(t *testing.T) {
-	bug := knownbug.Open(t, "mutual-readers-are-not-suspended")
+func TestVMsThatReadEachOthersVolumesAreSuspendedTogether(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()
 	lenders := map[string]string{"left": "right", "right": "left"}
@@ -18,10 +19,26 @@ func TestVMsThatReadEachOthersVolumesAreSuspended(t *testing.T) {
 	for name, lender := range lenders {
 		h.startQEMUThatReads(name, lender)
 	}
-	output, err := w.tidemark(h.command("suspend", "left")...)
-	if err != nil && strings.Contains(output, "has one of its files open") {
-		bug.Fatalf("neither VM can go first: %s", output)
+	suspend := func(name string) (*api.SuspendVolumeResponse, error) {
+		return h.SuspendVolume(w.ctx, &api.SuspendVolumeRequest{Checkpoint: &api.CheckpointVolumeRequest{Name: name}})
 	}
-	w.check(err)
-	h.volume("suspend", "right")
+	w.wantError("a suspension that would take a running VM's drive", errorOf(suspend("left")), api.VolumeInUse)
+
+	var both errgroup.Group
+	for name := range lenders {
+		both.Go(func() error {
+			saved, err := suspend(name)
+			for errors.Is(err, api.VolumeInUse) { // On a busy machine the two may miss each other. The world's deadline ends this.
+				saved, err = suspend(name)
+			}
+			if err == nil {
+				_, err = h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: name, Snapshot: saved.Snapshot})
+			}
+			return err
+		})
+	}
+	w.check(both.Wait())
+	for name, lender := range lenders {
+		h.startQEMUThatReads(name, lender)
+	}
 }

@@ -4,12 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestStatusNamesAHostAtRiskThroughItsAgentsRestart(t *testing.T) {
-	bug := knownbug.Open(t, "restarted-agent-reports-no-problems")
 	w := newWorld(t, 1)
 	h := w.startHost()
 	backup := w.backUp()
@@ -23,10 +20,9 @@ func TestStatusNamesAHostAtRiskThroughItsAgentsRestart(t *testing.T) {
 
 	h.KillAll()
 	h.start()
-	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); {
+	for end := time.Now().Add(12 * time.Second); time.Now().Before(end); {
 		if !isNamed() {
-			w.eventually("status names the host again", isNamed)
-			bug.Fatalf("status has left the host out for a while")
+			t.Fatalf("status has left the host out for a while")
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -161,17 +160,9 @@ func (a *agent) problems() []*api.Problem {
 // fenced.
 func (a *agent) noteKinds(ctx context.Context) {
 	for clock.Sleep(ctx, noteInterval) {
-		kinds := a.kindsToReport()
-		a.kinds.Store(&kinds)
+		isWhole := a.isReady() && a.manager.HasCheckedHolds()
+		a.kinds.note(a.kindsToReport(), isWhole)
 	}
-}
-
-func (a *agent) lastKinds() []string {
-	kinds := a.kinds.Load()
-	if kinds == nil {
-		return nil
-	}
-	return *kinds
 }
 
 // kindsToReport returns the kinds of problem that the catalog should hear of.
@@ -183,8 +174,7 @@ func (a *agent) kindsToReport() []string {
 			kinds = append(kinds, p.Kind)
 		}
 	}
-	slices.Sort(kinds)
-	return slices.Compact(kinds)
+	return kinds
 }
 
 // lacks describes the features that this kernel is missing.

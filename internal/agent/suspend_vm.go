@@ -72,6 +72,16 @@ func suspending[Control vmControl](a *agent, v *volume.Volume) Control {
 	return control
 }
 
+// suspendingVMMs returns the processes that suspensions have paused, and are saving now.
+func (a *agent) suspendingVMMs() (pids []int) {
+	for v := range a.suspensions.Range {
+		if process := a.vms.Of(v.(*volume.Volume)).Suspending.Process; process.IsAlive() {
+			pids = append(pids, process.PID)
+		}
+	}
+	return pids
+}
+
 // pauseVM waits for any capture, because that would undo the pause when it ends. Whatever the outcome, releaseVM must follow.
 func (a *agent) pauseVM(ctx context.Context, v *volume.Volume, control vmControl, socket vm.Socket) (*os.Process, error) {
 	unlock, err := a.lockCapture(ctx, v)

@@ -272,7 +272,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A volume was closed under a VM that shared its read-only drive. | Fixed | `TestAVolumeIsNotClosedUnderAVMThatSharesItsDrive` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Hang | A VM whose only drive was a read-only file of another volume could not be saved. | Fixed | `TestAVMMayShareAReadOnlyFileOfAnotherVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-read-only-drive-kept-a-vm-from-being-saved.md) |
 | Hang | An unattached VM whose only drive is in another volume cannot be saved. | Fixed | `TestAnUnattachedFirecrackerWhoseOnlyDriveIsSharedIsSaved` in `internal/agent` | It must be attached. | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
-| Hang | Two VMs that read each other's volumes cannot be suspended. | Open | `TestVMsThatReadEachOthersVolumesAreSuspended` in `internal/agent` |  | [Journal](../../journal/bugs/mutual-readers-are-not-suspended.md) |
+| Hang | Two VMs that read each other's volumes cannot be suspended. | Fixed | `TestVMsThatReadEachOthersVolumesAreSuspendedTogether` in `internal/agent` | The two calls must overlap. | [Journal](../../journal/bugs/mutual-readers-are-not-suspended.md) |
 | Hang | A QEMU of `volume qemu` whose only drive was in another volume could not be saved. | Fixed | `TestAQEMUWhoseOnlyDriveIsSharedIsSavedInItsOwnVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |
 | Hang | A capture that outgrew the state disk failed the writes of every guest, and left their QEMUs stopped. | Fixed | `TestAGuestWaitsForTheRoomThatACaptureHasTaken` in `internal/agent` | On a full disk, guests' writes wait. | [Journal](../../journal/bugs/an-offload-took-the-guests-room.md) |
 | Hang | Running VMs are lost if both of the agent's processes are killed without systemd. | Open | `TestAVMsMemorySurvivesAKillOfBothProcesses` in `internal/agent` |  | [Journal](../../journal/bugs/a-kill-of-both-processes-ends-running-vms.md) |
@@ -449,7 +449,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | A second rotation by the guide leaves the retired master key on every node. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` |  | [Journal](../../journal/bugs/a-second-rotation-kept-the-retired-key.md) |
 | Slight | `status` can report an object as unaccounted for after it was deleted. | Fixed | `TestAnObjectThatWentAfterItsListingIsNotUnaccountedFor` in `internal/collector` | Eight listings for an object that has no row, and whose HEAD fails. | [Journal](../../journal/bugs/a-deleted-object-was-unaccounted-for.md) |
 | Slight | With a retired master key last in the file and a stale disk, a salvage moved the keyring back to that key. | Fixed | `TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey` in `internal/security/keyring` | A backup from before a rotation needs `keys rotate` first, even with disks. | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |
-| Slight | For some seconds after an agent's restart, `status` omits its problems. | Open | `TestStatusNamesAHostAtRiskThroughItsAgentsRestart` in `internal/agent` |  | [Journal](../../journal/bugs/a-restarted-agent-reports-no-problems.md) |
+| Slight | For some seconds after an agent's restart, `status` omits its problems. | Fixed | `TestStatusNamesAHostAtRiskThroughItsAgentsRestart` in `internal/agent` | A problem that a restart has mended shows for some seconds more. | [Journal](../../journal/bugs/a-restarted-agent-reports-no-problems.md) |
 
 ## Found since 1d1ce3a
 

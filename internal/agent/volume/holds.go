@@ -41,6 +41,8 @@ type holds struct {
 	rescue   task.Notifier // wakes Manager.rescueImages
 	unheld   task.Notifier // wakes Manager.keepChainsHeld
 
+	wereChecked atomic.Bool // see Manager.HasCheckedHolds
+
 	// adoptedCounted is closed once the adopted chains' indexes are in the cache's pool, or are late.
 	adoptedCounted <-chan struct{}
 

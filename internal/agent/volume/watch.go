@@ -95,8 +95,12 @@ func (m *Manager) checkHolds(ctx context.Context) error {
 func (m *Manager) checkInBackground() {
 	m.tasks.start(func() {
 		_ = m.checkHolds(m.tasks.ctx) // A Hold that is not confirmed goes on asking by itself.
+		m.holds.wereChecked.Store(true)
 	})
 }
+
+// HasCheckedHolds reports whether the catalog has been asked about the adopted volumes. Until then, none seems to be at risk.
+func (m *Manager) HasCheckedHolds() bool { return m.holds.wereChecked.Load() }
 
 // confirm returns nil if a hold protects the whole chain, or if that is no longer used.
 func (c *chain) confirm(ctx context.Context) error {

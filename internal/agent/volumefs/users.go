@@ -84,11 +84,11 @@ func (fs *FS) DescribeUse(v *volume.Volume) string {
 	return fs.DescribeOtherVM(v, 0)
 }
 
-// DescribeOtherVM says what shows that a VM needs a volume's files, apart from the VM of one process, or returns "".
+// DescribeOtherVM says what shows that a VM needs a volume's files, apart from the VMs of some processes, or returns "".
 // A process that only reads, and is no VMM, does not count.
-func (fs *FS) DescribeOtherVM(v *volume.Volume, except int) string {
+func (fs *FS) DescribeOtherVM(v *volume.Volume, except ...int) string {
 	for _, o := range fs.openersOf(v) { // These count even if they cannot be inspected.
-		if o.pid != except {
+		if !slices.Contains(except, o.pid) {
 			return fmt.Sprintf("the Firecracker with process ID %d has opened one of its files", o.pid)
 		}
 	}
@@ -101,7 +101,7 @@ func (fs *FS) DescribeOtherVM(v *volume.Volume, except int) string {
 		return fmt.Sprintf("the readers of its files cannot be listed: %v", err)
 	}
 	for _, p := range processes {
-		if p.PID != except && isVMM(p) && fs.hasFileOf(p.PID, v) {
+		if !slices.Contains(except, p.PID) && isVMM(p) && fs.hasFileOf(p.PID, v) {
 			return fmt.Sprintf("the VMM with process ID %d has one of its files open", p.PID)
 		}
 	}
