@@ -35,6 +35,17 @@ The second run of the example said that a VMM had exited, although it ran. `volu
 
 A firmware that counts ran under QEMU 7.2's emulation, and Debian in the example. The same counter ran under Firecracker 1.16.2, built from source without its seccomp filter, on a KVM without hardware support. The guide's two machines, with KVM and Linux, were not run.
 
+The example's fleet gave these times in milliseconds, as the median and the worst of nine, on three cores of a busy machine. The calls went over TLS, and the guest was its Debian, with 256 MiB under emulation.
+
+| | Open a new fork | `start` | First `ask` | Later, empty `ask` | `stop` |
+|---|--:|--:|--:|--:|--:|
+| Python, 1 sandbox | 28, 70 | 91, 96 | 127, 156 | 16, 20 | 9, 18 |
+| Python, 10,000 sandboxes and 200 volumes | 22, 40 | 93, 100 | 130, 140 | 16, 18 | 10, 19 |
+| TypeScript, 1 | 23, 33 | 90, 97 | 117, 128 | 15, 16 | 11, 20 |
+| TypeScript, 10,000 and 200 | 20, 38 | 88, 106 | 118, 133 | 15, 17 | 11, 14 |
+
+Go was not timed. It lists the host's volumes first, unless its caller gives an ID.
+
 ## What is left
 
 - Firecracker opens what a saved state names before the agent can refuse it, and may create a socket there. Only a confinement ends that, and the jailer cannot be listed yet.
