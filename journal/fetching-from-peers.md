@@ -60,10 +60,15 @@ A host knows all who came before it, so only one that outranks all of those can 
 - A read that had found wrong bytes could share a request that was reading them from the disk, and then report the store as damaged. That race was harmless while only a rotten disk gave wrong bytes. Such a read now shares only requests that take everything from the store.
 - Guessing only on credit in a crowd, and putting off its fill, each changed the bytes by less than the runs differ. They are kept by reasoning.
 
+## Relays verify
+
+At first a relay passed on what it had not verified, so one liar could get honest hosts set aside for 15 s. Verifying each byte as it arrives would hash everything twice on every host. So a host verifies only what a peer has given it and another now asks for, once.
+
+A request ends at a page, and often within a chunk. To verify that chunk the relay would need the next MiB, whose tree may have the caller as its root, and the two would wait for each other. So it verifies only whole chunks, and a caller blames it for 1 s if a chunk is wrong of which it sent a part.
+
 ## Next
 
-- Run it on 34 and on 125 real hosts, and with TLS, whose handshakes must fit into the 0.5 s of silence on a busy host.
+- [It has run on 34 real hosts](runs/rollout-with-peers.md), and not yet on 125.
 - Trees of 2 and of 16 children were each run once, and the runs were too disturbed to compare. A relay passes on a request's bytes only when it has them all, which costs 3 ms a hop for a MiB.
 - Beyond 256 readers the later ones serve nobody, and the store sends one more copy for each 256.
-- A relay passes on bytes that it has not verified, so one liar can get honest hosts set aside for 15 s. Verifying needs the layer's key and index, which a relay has.
 - The promise check has no peers yet.

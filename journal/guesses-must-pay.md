@@ -37,6 +37,23 @@ I also tried widening a guess to whole units of 2 MiB only where memory points i
 **A load that this does not help.** In `rollout -load brief`, a guest touches a tenth of its pages, one by one and at random, so it needs four chunks in five. 0.3 fetched 10.0 times the need in 327 requests, and took 5.5 s.
 Now it is 9.6 times in 1,303 requests, and 6.7 s (one run each). The guesses were right there, but credit came back only when their chunks were read. Only smaller chunks would save those bytes.
 
+## Busy cores are not a full link
+
+That load was slower for two reasons. Most of its misses came while only the cores were busy, when a guess had to earn its bytes as on a full link. But there the cost is CPU, and a miss with its fault costs about as much as guessing half a MiB. And a region's guess was tried once, so one that was refused for want of credit was never made.
+
+These are rounds in which three hosts on four cores also save new sandboxes. The times differed more between runs than between rows, so only the counts are given.
+
+| | The agents' GETs |
+|---|--:|
+| 0.3 | 377, 386, 378 |
+| With guesses on credit | 2,261, 2,364 |
+| A miss earns 512 KiB while only the cores are busy | 1,127 |
+| **It earns 1 MiB, and a refused guess is tried again** | 894, 883 |
+
+Of those last, 260 are reads that wait, and the rest are guesses that 0.3 made in larger pieces. The price is bytes: with busy cores and no peers, two hosts of eight forks fetched three times their need.
+
+`rollout local` also let the agents, which run at nice -10, starve the store, so that the link seemed full. It now runs stores and nodes at -15.
+
 ## Decoding later
 
 Four unrelated QEMU guests were resumed on one core, which is the crowd of sixteen on four. Local files take about 0.45 s. Each row has the range of four runs, which alternated.
@@ -58,7 +75,7 @@ So the next steps are a small launcher, a VMM that starts during the open, and f
 ## Relatives
 
 Sixteen relatives that arrive together each decoded the same chunks. While two or more working sets are being loaded from a layer, one of them now decodes a chunk, and the others copy it from the cache in memory.
-That was not measured by itself. In a profile of 0.3's move, verifying and decoding were a fifth of the agent's time, and the kernel's allocation of pages a quarter. Only sharing the pages would save the latter.
+That was not measured by itself, and has given way to [sharing the pages](relatives-share-memory.md). In a profile of 0.3's move, verifying and decoding were a fifth of the agent's time, and the kernel's allocation of pages a quarter. Only sharing the pages would save the latter.
 
 ## Stalls
 
@@ -69,3 +86,5 @@ The owner is the layer and not the snapshot, because forty forks with heads of t
 
 An open asked for the hidden files of all 60 layers, and now asks for those of the top eight. Describing the chain searched every layer's extents for every hole. With a cursor for each layer, `BenchmarkOpeningADeepChain` takes 14 ms in place of 23.
 A cold open of 60 layers now makes 70 requests in place of 122. Through a slow proxy, it took 155 to 224 ms in place of 277 to 348 (five runs each, in turn).
+
+Each hole still went down through every layer by a call. It now passes in a loop over those whose next extent is known to lie beyond it, and the benchmark takes 6 and 7 ms in place of 18 and 28. That work also runs while the volume's records are written. `benchvm deep` measures the whole open.

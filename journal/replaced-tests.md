@@ -634,3 +634,10 @@ A write to part of an uncached block now [goes on after a second](an-hour-withou
 |---|---|
 | `TestVMsThatReadEachOthersVolumesAreSuspended` | It was marked as failing, and suspended one VM while the other ran on with its drive. That is refused on purpose. `TestVMsThatReadEachOthersVolumesAreSuspendedTogether` requires that refusal, suspends both at once, and resumes both. |
 | `TestStatusNamesAHostAtRiskThroughItsAgentsRestart` | It is a plain test now, and watches for 12 s in place of 3, so that it covers the end of the inherited list. |
+
+## Relatives share memory
+
+| Test | What became of it |
+|---|---|
+| `TestRelativesDecodeAChunkOnce` | It went with `DecodeShared`. Relatives now [push a page once](relatives-share-memory.md), which `TestOneRelativeClaimsAPageOfTheirBase` covers. |
+| `TestAStrainedHostStopsGuessesThatGoUnused` | Its case of busy cores allows three quarters of the file, where it allowed a fifth, because [that rule was a regression](guesses-must-pay.md#busy-cores-are-not-a-full-link). `TestBusyCoresCostARandomReaderOfMostChunksFewRequests` bounds the other side. |

@@ -47,6 +47,8 @@ func (m *Image) Pieces(offset, length int64) iter.Seq[Piece] {
 type walk struct {
 	*Image
 	passed [64]int32 // by version; those of a deeper chain are searched
+	// holeEnd has, for each of those versions, an offset before which it is known to inherit all that lies ahead.
+	holeEnd [64]int64
 }
 
 // extentsFrom returns the extents of version i that end after an offset.
@@ -56,12 +58,14 @@ func (m *walk) extentsFrom(i int, offset int64) []extent {
 	if i < len(m.passed) {
 		rest = all[m.passed[i]:]
 	}
-	if len(rest) == 0 || rest[0].end > offset {
-		return rest
+	if len(rest) > 0 && rest[0].end <= offset {
+		rest = rest[sort.Search(len(rest), func(n int) bool { return rest[n].end > offset }):]
 	}
-	rest = rest[sort.Search(len(rest), func(n int) bool { return rest[n].end > offset }):]
 	if i < len(m.passed) {
-		m.passed[i] = int32(len(all) - len(rest))
+		m.passed[i], m.holeEnd[i] = int32(len(all)-len(rest)), m.versions[i].size
+		if len(rest) > 0 {
+			m.holeEnd[i] = rest[0].start
+		}
 	}
 	return rest
 }
@@ -88,6 +92,9 @@ func (m *walk) resolve(i int, from, to int64, yield func(Piece) bool) bool {
 // inherit yields the pieces for a hole of version i, from the previous version. Any part beyond the
 // end of that version is zeros.
 func (m *walk) inherit(i int, from, to int64, yield func(Piece) bool) bool {
+	for i > 1 && i <= len(m.holeEnd) && to <= m.holeEnd[i-1] {
+		i--
+	}
 	if i > 0 {
 		i--
 		if end := min(to, m.versions[i].size); from < end {

@@ -87,9 +87,9 @@ func (c *Chain) readPayloads(ctx context.Context, chunks []*Chunk, use func(chun
 			for ; len(run) > 0 && failure == nil; run = run[1:] {
 				chunk := run[0]
 				ciphertext := stored[chunk.Offset-start : chunk.End()-start]
-				payload, err := x.open(ciphertext, ciphertext)
-				if err != nil || payloadSum(payload, int(chunk.Size)) != chunk.sum {
-					return corrupt("the chunk at byte %d does not match its checksum", chunk.Offset)
+				payload, err := x.openChunk(chunk, ciphertext, ciphertext)
+				if err != nil {
+					return err
 				}
 				failure = use(chunk, payload)
 			}

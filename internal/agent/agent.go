@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark/tidemark/internal/image"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/family"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/life"
 	"github.com/tidemark/tidemark/internal/agent/peers"
@@ -61,6 +62,11 @@ type Options struct {
 	MemoryBytes int64
 	// FillRate is the budget of the background fill, in bytes a second. Zero turns the fill off.
 	FillRate int64
+	// NoSharedMemory keeps the VMs of related snapshots from sharing the pages that they have inherited.
+	//
+	// That spares a VMM's start being traced, and its memory being up to 2,000 areas. It is off because relatives then take
+	// several times the memory. Set it where a tool cannot bear either. See journal/relatives-share-memory.md.
+	NoSharedMemory bool
 	// Nice is the server's nice value. With zero it keeps the one that it has inherited.
 	Nice int
 	// Host is the name under which the machine registers.
@@ -288,11 +294,12 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	}
 	go a.followHolder(ctx)
 	go a.peers.Serve(ctx, a.layers, &a.health)
-	a.prefetcher = a.newPrefetcher()
+	families := family.New(from.MountID)
+	a.prefetcher = a.newPrefetcher(families)
 	a.fs = volumefs.New(a.manager, volumefs.Options{
 		Mount: a.Mount, Device: a.device, Group: a.Group, Disk: a.State, StateFile: vmm.StateFile, ShowHoles: a.ShowHoles,
 		UnusedMount: supervisor.UnusedMount(a.State), Handles: handles, Notes: a.notes, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
-		PassesFlushes: a.passesFlushes,
+		PassesFlushes: a.passesFlushes, Families: families, ShareMemory: a.sharesMemory(),
 	})
 	a.vms = &vm.Records{Dir: filepath.Join(a.State, "vms"), FS: a.fs, Volumes: a.manager.Volumes}
 	err = a.adoptVMs(ctx)

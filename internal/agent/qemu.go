@@ -266,7 +266,9 @@ func (a *agent) takeMemoryForQEMU(v *volume.Volume) error {
 // filesOf returns the device and inode numbers by which a volume's files can be recognised in
 // another process. The volume must have a memory file.
 func (a *agent) filesOf(v *volume.Volume) vmm.Files {
-	return vmm.Files{Device: a.device, Memory: volumefs.ImageInode(v.Mapped()), MemorySize: v.Mapped().Size(), Others: a.fs.FileInodes(v)}
+	files := a.memoryFiles(v.Mapped())
+	files.Others = a.fs.FileInodes(v)
+	return files
 }
 
 // resumeInterrupted resumes the VMs that an earlier server had paused when it died.

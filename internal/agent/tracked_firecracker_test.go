@@ -33,7 +33,7 @@ type standInProcess struct {
 func (h host) launchStandIn(inherited ...*os.File) standInProcess {
 	socket := fmt.Sprint(filepath.Dir(h.State), "/fc", rand.Uint32())
 	cmd := exec.CommandContext(h.w.ctx, os.Args[0])
-	cmd.Env = append(os.Environ(), standInVariable+"="+socket)
+	cmd.Env = append(os.Environ(), standInVariable+"="+socket, "TIDEMARK_SHARE_MEMORY=1")
 	cmd.Stderr = h.w.Output()
 	cmd.ExtraFiles = inherited
 	_, err := cmd.StdinPipe()

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -124,6 +125,8 @@ func (s *standIn) load(request loadRequest) error {
 	if s.regions != nil {
 		return errors.New("there is a VM already")
 	}
+	runtime.LockOSThread() // Firecracker opens and maps the file in one thread
+	defer runtime.UnlockOSThread()
 	file, err := os.Open(request.Backend["backend_path"])
 	if err != nil {
 		return err

@@ -61,6 +61,7 @@ func init() {
 	flags.StringVar(&f.Cache, "cache", "", "the `directory` of the cache of layers (default: cache, in --state)")
 	flags.Var((*byteSize)(&f.CacheBytes), "cache-size", "the most that the cache takes on disk")
 	flags.Var((*byteSize)(&f.MemoryBytes), "max-memory", "the most memory that the agent takes")
+	flags.BoolVar(&f.NoSharedMemory, "no-shared-memory", false, "do not let the VMs of related snapshots share the pages that they have inherited")
 	flags.Var((*byteSize)(&f.FillRate), "fill-rate", "how much memory of resumed VMs is fetched in the background each second, on average; 0 turns that off")
 	flags.StringVar(&f.Peers.Address, "peer-address", "", "fetch from other hosts too, and serve them at this `HOST:PORT`, which they must be able to reach")
 	flags.Var((*byteSize)(&f.Peers.Rate), "peer-rate", "the most that is sent to other hosts each second")

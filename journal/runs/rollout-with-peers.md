@@ -10,3 +10,45 @@ Hosts now [guess less](../guesses-must-pay.md) and [fetch from each other](../fe
 3. Do TLS handshakes between busy hosts fit into the 0.5 s after which a peer counts as dead?
 
 The shape is that of the earlier run, so that the two compare: three nodes, four stores that are 20 ms away, and 34 hosts of four cores. It adds TLS for nodes and hosts.
+
+## The first run
+
+This is one run of 72c4d3c6. All 284 GiB that were read were right. The machines were virtual, with links through tunnels, and their hosts stole up to half of their cores.
+
+| Phase | Half of the hosts, s | 90% | The last | 0.3's last | The limit | Hosts' time: computing, waiting, stolen | The last host's stolen time |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Fork, and read | 10.3 | 13.5 | **21.2** | 49.5 | 2.0 | 66%, 18%, 15% | 54% |
+| The first step | 2.1 | 4.3 | 10.9 | 7.9 | 1.7 | 52%, 39%, 10% | 41% |
+| The third step | 2.2 | 4.1 | 5.4 | 3.7 | 1.8 | 46%, 40%, 14% | 46% |
+| Move, and read | 16.5 | 29.1 | **31.6** | 50.4 | 2.9 | 73%, 15%, 12% | 47% |
+| Delete | 0.4 | 0.5 | 0.7 | 0.7 | 0.2 | | |
+
+The limit of the fork and the move is the guests' own CPU on the busiest host.
+
+| | Fork | Move |
+|---|--:|--:|
+| Sent by the stores, against the distinct bytes | 0.4 | 3.1, or 2.0 without the fills of hosts that were done |
+| Fetched by a host until it was done, against its need | 2.2 | 2.1 |
+| An agent's CPU until then, s; its guests' | 17.8; 5.3 | 38.9; 7.6 |
+| Peers that were set aside as silent | 3 | 35 |
+
+The parent's host has all of it for the fork, so the stores had little to send.
+
+1. **No: the hosts wait for their own cores.** The catalog answered an open in 0.12 s. The quickest hosts took 7.0 and 12.8 s, and lost almost nothing to theft. The slowest did the same work on half their cores.
+2. **Yes in the fork,** where `FindPeers` was in time.
+3. **Mostly.** Peers were set aside 38 times in all.
+
+### Where two agents' CPU went
+
+| Of 15 s of each phase | Fork, % | Move, % | What was changed |
+|---|--:|--:|---|
+| Pushing pages | 13 | 34 | [Relatives share them](../relatives-share-memory.md). A fork's host had 702 MiB in memory, and its guests touch about 400. |
+| Decoding | 9 | 13 | The same |
+| Serving peers | 19 | 8 | A permit's signature is checked once, which was 3%. TLS records leave together. Connections are kept, which spares handshakes (3%). |
+| Writing the cache | 11 | 4 | Fewer bytes |
+| Copying into fresh memory, and clearing it | 12 | 5 | Buffers are used again. |
+
+**The waste had a cause that one machine hid.** Guests that wait for their pages leave a real host's cores idle for a fifth of the time, so the host often passed for idle. It then pushed a whole 2 MiB after four faults, and fetched that with no credit.
+Now a chain that is fetched in a crowd counts as strained, and a host stays busy until half of its cores are idle. A fault that continues a run pushes half as much again, and not its whole region.
+On four local hosts of twelve forks that took a fork's memory from 238 to 202 MiB, and what hosts fetch from 2.1 to 1.8 times their need. There a quarter of all bytes are relayed for others. A tree now has 32 children to a host, so that fewer hosts relay.
+The other changes were made together, and their gains were lost in this machine's noise.

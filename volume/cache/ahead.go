@@ -60,7 +60,7 @@ func (c *Chain) readAhead(f *file, offset, length int64) {
 	}
 	// What lies ahead when a stream ends is wasted.
 	ahead := min(4*s.read, limit)
-	if c.cache.fetcher.isStrained() {
+	if c.IsStrained() {
 		ahead = min(s.read/2, limit)
 	}
 	from := max(s.fetched, s.end)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/layer"
@@ -61,12 +63,16 @@ func (c *Chain) Extend(ctx context.Context, hold layer.Source, built *layer.Obje
 }
 
 func newChain(s *Source, layers *layer.Chain) *Chain {
+	s.indexes.CompareAndSwap(nil, layers) // a prefix has the Source of the whole chain
 	c := &Chain{Source: s, layers: layers, files: map[string]*file{}}
 	for _, image := range layers.Images() {
 		c.files[image.Name] = &file{image: image}
 	}
 	return c
 }
+
+// Prefix returns the files as the first layers have them. It reads through the same hold.
+func (c *Chain) Prefix(layers int) *Chain { return newChain(c.Source, c.layers.Prefix(layers)) }
 
 // Layers returns the chain's indexes. What is read through them, as by a merge, goes through the cache too.
 func (c *Chain) Layers() *layer.Chain { return c.layers }
@@ -84,6 +90,10 @@ type Source struct {
 	cache   *Cache
 	hold    layer.Source
 	objects []object
+	// indexes is set once the chain is open.
+	indexes atomic.Pointer[layer.Chain]
+	// crowdedAt is when it last had to fetch from a layer that a crowd of other hosts reads.
+	crowdedAt atomic.Pointer[time.Time]
 }
 
 func (c *Cache) newSource(hold layer.Source) *Source {

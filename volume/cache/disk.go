@@ -169,10 +169,11 @@ func readSegment(path string, offset int64, marks, p []byte) error {
 
 // write keeps whole pages, of which the last may be the short one at the object's
 // end. It does nothing if the disk has no room, or has just failed.
-func (d *disk) write(id objectID, p []byte, offset int64) {
+func (d *disk) write(id objectID, p []byte, offset int64) (isKept bool) {
 	if !d.usable() {
-		return
+		return false
 	}
+	isKept = true
 	for part := range (span{offset, offset + int64(len(p))}).segments() {
 		cost := part.pages()*pageSize + headerSize
 		err := d.reserve(cost)
@@ -180,7 +181,9 @@ func (d *disk) write(id objectID, p []byte, offset int64) {
 			err = d.writeSegment(d.path(id, part.start), part, p[part.start-offset:part.end-offset])
 		}
 		d.record(d.finishWrite(cost), err)
+		isKept = isKept && err == nil
 	}
+	return isKept
 }
 
 func (d *disk) writeSegment(path string, part span, p []byte) error {

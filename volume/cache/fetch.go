@@ -58,6 +58,8 @@ type want struct {
 	timeout  time.Duration // the timeout of the requests that it causes
 	// guessed means that the bytes which no reader waits for are a guess, and are left out if the host cannot afford one.
 	guessed bool
+	// earnsRequest means that each request which it causes earns requestWorth.
+	earnsRequest bool
 	// fresh means to take the bytes only from the store, because those at hand have proved wrong.
 	fresh bool
 	// viaPeers means to ask other hosts first.
@@ -74,15 +76,18 @@ func (w want) awaited() span {
 	return w.span
 }
 
-// A fetch is one request for whole pages. Its data and err are set before done is closed, and never change.
+// A fetch is one request for whole pages. Its data and err are set before done is closed.
 type fetch struct {
 	object *object
 	span
 	started time.Time
 	fresh   bool // all its bytes come from the store
 	done    chan struct{}
-	data    []byte
 	err     error
+	// data is read through copyTo. Once the fetch has been forgotten it may be nil, if isOnDisk is set.
+	data     []byte
+	dataMu   sync.RWMutex
+	isOnDisk bool
 	// retired is closed after done, once the disk has been given the data.
 	retired chan struct{}
 
@@ -91,6 +96,28 @@ type fetch struct {
 	asksPeers  bool
 	isRefunded bool
 	hedges     []*fetch
+}
+
+// copyTo fills p from an offset of the object, unless the fetch has left its bytes to the disk.
+func (r *fetch) copyTo(p []byte, offset int64) (isCopied bool) {
+	r.dataMu.RLock()
+	defer r.dataMu.RUnlock()
+	if r.data == nil {
+		return false
+	}
+	copy(p, r.data[offset-r.start:])
+	return true
+}
+
+func (r *fetch) weight() int64 { return int64(cap(r.data)) }
+
+// dropData gives up the buffer of a fetch that has been forgotten, unless a late reader could find its bytes nowhere else.
+func (r *fetch) dropData() {
+	if r.isOnDisk && r.dataMu.TryLock() {
+		defer r.dataMu.Unlock()
+		recycle(r.data)
+		r.data = nil
+	}
 }
 
 type pageID struct {
@@ -167,8 +194,13 @@ func (f *fetcher) get(ctx context.Context, w want, p []byte) error {
 		if winner.err != nil {
 			return winner.err
 		}
-		if p != nil {
-			copy(p[part.start-w.start:part.end-w.start], winner.data[part.start-winner.start:])
+		if p == nil || winner.copyTo(p[part.start-w.start:part.end-w.start], part.start) {
+			continue
+		}
+		late := w
+		late.span, late.around = part, span{}
+		if err := f.get(ctx, late, p[part.start-w.start:part.end-w.start]); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -184,6 +216,9 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 		return nil, nil
 	}
 	readers := f.peers.Readers(ctx, w.object.source, w.object.place, w.priority != needed)
+	if readers >= crowd {
+		w.object.source.crowdedAt.Store(new(time.Now()))
+	}
 	w.viaPeers = readers > 0 && !w.fresh
 	f.window.admit(ctx, w.priority)
 	// A slot is held only to start requests, and not to wait for those of others.
@@ -192,13 +227,9 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 		return nil, err
 	}
 	defer f.slots.release(room)
-	if w.guessed && (readers >= crowd || f.isStrained()) {
-		hasCredit := f.guesses.hasCredit()
-		if w.priority != needed && !hasCredit {
-			return nil, errNoGuess
-		}
-		if w.priority != needed || !hasCredit {
-			w.around = span{}
+	if w.guessed {
+		if err := f.afford(&w, readers); err != nil {
+			return nil, err
 		}
 	}
 	if w.priority != needed && !w.fresh {
@@ -246,6 +277,9 @@ func (f *fetcher) claim(w want, firstPage int64, marks []byte) ([]*fetch, error)
 			if w.guessed {
 				f.guesses.fetching(w.object.id, started.span, w.awaited())
 			}
+			if w.earnsRequest {
+				f.guesses.missed()
+			}
 		}
 		found := f.find(w, page)
 		if len(fetches) == 0 || fetches[len(fetches)-1] != found {
@@ -289,7 +323,7 @@ func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
 func (f *fetcher) run(r *fetch, w want) {
 	defer close(r.retired)
 	defer f.retire(r)
-	data := make([]byte, r.size())
+	data := takeBuffer(r.size())
 	// Look at the disk again, because another fetch may have finished since the reader looked. From
 	// now on, other readers wait for this fetch instead.
 	lacking := r.span
@@ -298,15 +332,14 @@ func (f *fetcher) run(r *fetch, w want) {
 	}
 	if lacking.size() == 0 {
 		f.finish(r, data, nil)
+		r.isOnDisk = true
 		return
 	}
 	part := data[lacking.start-r.start : lacking.end-r.start]
 	err := f.obtain(r, w, part, lacking.start)
 	f.finish(r, data, err)
 	// The readers have their bytes already, so a slow disk does not hold them up.
-	if err == nil {
-		f.disk.write(r.object.id, part, lacking.start)
-	}
+	r.isOnDisk = err == nil && f.disk.write(r.object.id, part, lacking.start)
 }
 
 // trim shortens a span of whole pages by dropping the pages at either end that the disk has.
@@ -378,13 +411,14 @@ func (f *fetcher) retire(r *fetch) {
 		return
 	}
 	f.recent = append(f.recent, r)
-	f.recentBytes += r.size()
+	f.recentBytes += r.weight()
 	for f.recentBytes > f.recentLimit {
 		oldest := f.recent[0]
 		f.recent[0] = nil
 		f.recent = f.recent[1:]
-		f.recentBytes -= oldest.size()
+		f.recentBytes -= oldest.weight()
 		f.forget(oldest)
+		oldest.dropData()
 	}
 }
 

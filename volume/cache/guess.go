@@ -20,6 +20,8 @@ const (
 	usedReward = 1.5
 	// Each byte that a reader waits for earns missReward, so that guessing is tried again.
 	missReward = 0.25
+	// If only the cores are full, a request that a reader waits for earns requestWorth too. With its fault it takes about half as much CPU as guessing that many bytes.
+	requestWorth = requestSize
 	// A layer with a crowd of other readers is guessed at only on credit too. They have most of it a millisecond away, and each guess costs two hosts.
 	crowd = 2
 	// maxCredit bounds the credit, and the debt.
@@ -55,6 +57,13 @@ func (g *guesses) hasCredit() bool {
 
 func (g *guesses) earn(bytes float64) {
 	g.credit = min(max(g.credit+int64(bytes), -maxCredit), maxCredit)
+}
+
+// missed takes a read that must wait for a request, on a host that is short only of cores.
+func (g *guesses) missed() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.earn(requestWorth)
 }
 
 // fetching takes the pages of a request, of which a reader is waiting for those that overlap awaited.
@@ -99,17 +108,35 @@ func (f *fetcher) lacksRoom() bool { return f.link.isTight() || f.disk.isCrowded
 
 func (f *fetcher) mayGuess() bool { return f.guesses.hasCredit() || !f.isStrained() }
 
+// afford narrows a want to the guess that the host can pay for. It fails if nothing is left.
+func (f *fetcher) afford(w *want, readers int) error {
+	lacksRoom := readers >= crowd || f.lacksRoom()
+	if !lacksRoom && !f.isBusy() {
+		return nil
+	}
+	w.earnsRequest = !lacksRoom && w.priority == needed
+	hasCredit := f.guesses.hasCredit() || w.earnsRequest
+	if w.priority != needed && !hasCredit {
+		return errNoGuess
+	}
+	if w.priority != needed || !hasCredit {
+		w.around = span{}
+	}
+	return nil
+}
+
 // guess starts to fetch some bytes, for as long as the host can afford that. It does not wait for them, and
 // ignores failures, because a read that needs the bytes will fetch them itself.
-func (c *Cache) guess(ctx context.Context, wants []want) {
+func (c *Cache) guess(ctx context.Context, wants []want) (isWhole bool) {
 	ctx, cancel := context.WithTimeout(ctx, guessPatience)
 	defer cancel()
 	for _, w := range wants {
 		w.guessed = true
 		if _, err := c.fetcher.begin(ctx, w, nil); err != nil {
-			return
+			return false
 		}
 	}
+	return true
 }
 
 // A range of a VM's memory points to small pieces of many files in its disk image, and the next ranges point to their
@@ -120,17 +147,17 @@ const aroundSize = 2 << 20
 const mostWidened = 32
 
 // Guess starts to fetch a range of a file that a reader may soon want, unless the host is strained and its earlier
-// guesses have gone unused. It waits for no request.
-func (c *Chain) Guess(ctx context.Context, name string, r layer.Extent) {
+// guesses have gone unused. It waits for no request, and reports whether it has asked for all of the range.
+func (c *Chain) Guess(ctx context.Context, name string, r layer.Extent) (isWhole bool) {
 	f := c.files[name]
 	if f == nil || !c.cache.fetcher.mayGuess() {
-		return
+		return false
 	}
 	wants := c.plan(f, []layer.Extent{r}, Soon)
-	if !c.cache.fetcher.isStrained() {
+	if !c.IsStrained() {
 		c.widen(wants)
 	}
-	c.cache.guess(ctx, wants)
+	return c.cache.guess(ctx, wants)
 }
 
 // widen makes some wants fetch whole units of aroundSize, up to mostWidened.
@@ -155,8 +182,12 @@ func (c *Chain) AwaitRoom(ctx context.Context) {
 	}
 }
 
-// IsStrained reports whether the host's link, cores or cache are full, so that work on a guess would delay readers.
-func (c *Chain) IsStrained() bool { return c.cache.fetcher.isStrained() }
+// IsStrained reports whether the host's link, cores or cache are full, or the chain is being fetched in a
+// crowd, so that work on a guess would delay readers.
+func (c *Chain) IsStrained() bool {
+	crowdedAt := c.crowdedAt.Load()
+	return crowdedAt != nil && time.Since(*crowdedAt) < longestTight || c.cache.fetcher.isStrained()
+}
 
 // HasCrowd reports whether several other hosts read one of the chain's layers.
 func (c *Chain) HasCrowd(ctx context.Context) bool {

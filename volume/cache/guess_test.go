@@ -3,8 +3,6 @@ package cache
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,7 +37,7 @@ func TestAStrainedHostStopsGuessesThatGoUnused(t *testing.T) {
 		least, most int64
 	}{
 		"idle":        {Options{}, false, size * 9 / 10, size},
-		"busy cores":  {Options{IsBusy: always}, false, needed, 2*needed + maxCredit},
+		"busy cores":  {Options{IsBusy: always}, false, needed, size * 3 / 4},
 		"a full link": {Options{NoHedging: true}, true, needed, size / 2},
 		"small cache": {Options{DiskBytes: 6 * mib}, false, needed, size / 2},
 	} {
@@ -56,6 +54,24 @@ func TestAStrainedHostStopsGuessesThatGoUnused(t *testing.T) {
 				t.Errorf("%s: reading %d KiB fetched %d", name, needed>>10, fetched>>10)
 			}
 		})
+	}
+}
+
+func TestBusyCoresCostARandomReaderOfMostChunksFewRequests(t *testing.T) {
+	const size, chunks = 48 * mib, 48 * mib / layer.ChunkSize
+	s, dir := newStore(t, size, 1), t.TempDir()
+	trips := s.roundTrips(t, func(t *testing.T) {
+		chain, err := newCache(t, dir, Options{IsBusy: always}).OpenChain(t.Context(), s)
+		check(t, err)
+		f := chain.File(t.Context(), "disk")
+		for _, number := range rand.New(rand.NewPCG(1, 0)).Perm(chunks)[:chunks*4/5] {
+			at := int64(number) * layer.ChunkSize
+			chain.Guess(t.Context(), "disk", layer.Extent{Offset: at / aroundSize * aroundSize, Length: aroundSize})
+			check(t, s.read(t, f, at, pageSize))
+		}
+	})
+	if trips > chunks/12 {
+		t.Errorf("reading most of %d chunks took %d round trips", chunks, trips)
 	}
 }
 
@@ -135,47 +151,6 @@ func TestAStalledLayerHoldsUpNoReadOrPrefetchOfAnother(t *testing.T) {
 		check(t, chain.Prefetch(t.Context(), "disk", []layer.Extent{{Length: 16 * mib}}, Soon))
 		if took := time.Since(began); took != 3*roundTrip {
 			t.Errorf("an open, a read and a prefetch took %v", took)
-		}
-	})
-}
-
-func TestRelativesDecodeAChunkOnce(t *testing.T) {
-	s := newStore(t, 4*mib, 1)
-	synctest.Test(t, func(t *testing.T) {
-		// With nothing kept of what is fetched, a second decoding would need a second request.
-		c := newCache(t, "", Options{NoHedging: true})
-		c.fetcher.recentLimit = 0
-		var relatives []*Chain
-		for range 8 {
-			chain, err := c.OpenChain(t.Context(), s)
-			check(t, err)
-			relatives = append(relatives, chain)
-		}
-		s.before = delayed
-		s.fetched.Store(0)
-		var running sync.WaitGroup
-		for i, chain := range relatives {
-			time.Sleep(roundTrip / 3)
-			running.Go(func() {
-				offsets := map[*layer.Chunk]int64{}
-				var chunks []*layer.Chunk
-				for piece := range chain.Layers().Image("disk").Pieces(0, 4*mib) {
-					offsets[piece.Chunk] = piece.Offset
-					chunks = append(chunks, piece.Chunk)
-				}
-				got := make([]byte, 4*mib)
-				err := chain.DecodeShared(t.Context(), chunks, func(chunk *layer.Chunk, data []byte) error {
-					copy(got[offsets[chunk]:], data)
-					return nil
-				})
-				if err != nil || !slices.Equal(got, s.want) {
-					t.Errorf("relative %d got wrong bytes, or %v", i, err)
-				}
-			})
-		}
-		running.Wait()
-		if s.fetched.Load() != 4*mib {
-			t.Errorf("eight relatives fetched %d bytes", s.fetched.Load())
 		}
 	})
 }

@@ -42,6 +42,36 @@ func (s *Source) Relay(ctx context.Context, i int, offset, length int64) error {
 	return s.cache.fetcher.get(ctx, s.want(i, span{offset, offset + length}, relayed), nil)
 }
 
+// Vouch verifies the whole chunks in some stored bytes of layer i, which are for another host. If they are
+// wrong, it makes one try at replacing them by the store's. While the chain is being opened, it can check nothing.
+func (s *Source) Vouch(ctx context.Context, i int, p []byte, offset int64) (isChecked bool, err error) {
+	indexes := s.indexes.Load()
+	if indexes == nil {
+		return false, nil
+	}
+	err = indexes.CheckStored(i, p, offset)
+	if err == nil {
+		return true, nil
+	}
+	w := s.want(i, span{offset, offset + int64(len(p))}, relayed)
+	s.cache.wrongReads.Add(1)
+	s.cache.suspect(w, err)
+	w.fresh = true
+	if err = s.cache.fetcher.get(ctx, w, p); err == nil {
+		err = indexes.CheckStored(i, p, offset)
+	}
+	return err == nil, err
+}
+
+// suspect tells the peers which of the wanted bytes have failed their check.
+func (c *Cache) suspect(w want, err error) {
+	wrong := w.span
+	if chunk, isChunk := errors.AsType[*layer.WrongChunk](err); isChunk {
+		wrong = span{chunk.Start, chunk.End}
+	}
+	c.options.Peers.Suspect(w.object.layer, wrong.start, wrong.size())
+}
+
 // ReadCached fills p with stored bytes of a layer, which are not verified, or fails with ErrNotCached. It makes
 // no request. It waits only for those to the store, so two hosts that call it on each other never wait in a circle.
 func (c *Cache) ReadCached(ctx context.Context, l *api.Layer, p []byte, offset int64) error {
@@ -66,7 +96,10 @@ func (c *Cache) ReadCached(ctx context.Context, l *api.Layer, p []byte, offset i
 		}
 		start := (wanted.firstPage() + int64(page)) * pageSize
 		part := wanted.overlap(span{start, start + pageSize})
-		copy(p[part.start-offset:part.end-offset], r.data[part.start-r.start:])
+		into := p[part.start-offset : part.end-offset]
+		if !r.copyTo(into, part.start) && isMissing(c.disk.read(id, part, into)[0]) {
+			return ErrNotCached
+		}
 	}
 	return nil
 }

@@ -91,13 +91,8 @@ func (c *Chain) fill(ctx context.Context, image *layer.Image, b batch) error {
 			clear(b.target(piece))
 			continue
 		}
-		hit := b.ring.read(c.idOf(piece.Chunk), b.target(piece), piece.Skip)
-		if hit {
-			continue
-		}
-		data := c.cache.decoded.get(c.idOf(piece.Chunk))
-		if data != nil {
-			copy(b.target(piece), data[piece.Skip:])
+		id := c.idOf(piece.Chunk)
+		if b.ring.read(id, b.target(piece), piece.Skip) || c.cache.decoded.read(id, b.target(piece), piece.Skip) {
 			continue
 		}
 		if b.pieces == nil {

@@ -48,7 +48,7 @@ func (c *Cache) getWithRetries(ctx context.Context, w want, p []byte, verify fun
 				c.wrongReads.Add(1)
 			}
 			if err != nil && !w.fresh {
-				c.options.Peers.Suspect(w.object.layer, w.start, w.size())
+				c.suspect(w, err)
 				w.fresh = true // the cached copy may be wrong, so try the store at once
 				continue
 			}

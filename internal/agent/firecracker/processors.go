@@ -70,12 +70,16 @@ var errWithinInstruction = fmt.Errorf("%w: Firecracker has paused the VM in the 
 
 // pause pauses a running VM between two instructions. The VM may be paused after an error too.
 func (p process) pause(ctx context.Context, pid int, info instance) error {
+	runs, err := findRuns(pid, info) // first, since a VM that shares its memory has thousands of areas
+	if err != nil {
+		return err
+	}
 	for try := 1; ; try++ {
 		// Once the request is sent, we must have its answer before we resume the VM.
 		if err := p.setState(context.WithoutCancel(ctx), "Paused"); err != nil {
 			return err
 		}
-		err := checkBetweenInstructions(pid, info)
+		err := checkRuns(pid, runs)
 		if !errors.Is(err, errWithinInstruction) || try == pauseTries {
 			return err
 		}
@@ -90,23 +94,35 @@ func (p process) pause(ctx context.Context, pid int, info instance) error {
 
 // checkBetweenInstructions refuses a paused VM if a device has seen an access that the saved registers would not show.
 func checkBetweenInstructions(pid int, info instance) error {
+	runs, err := findRuns(pid, info)
+	if err != nil {
+		return err
+	}
+	return checkRuns(pid, runs)
+}
+
+// findRuns returns the address of each processor's kvmRun, unless this release needs no check of those.
+func findRuns(pid int, info instance) (addresses []int64, err error) {
 	if info.finishesIO() {
-		return nil
+		return nil, nil
 	}
 	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	areas, err := process.ProcMaps()
-	if err != nil {
-		return err
-	}
 	for _, area := range areas {
-		if !strings.Contains(area.Pathname, ":kvm-vcpu:") || area.Offset != 0 {
-			continue
+		if strings.Contains(area.Pathname, ":kvm-vcpu:") && area.Offset == 0 {
+			addresses = append(addresses, int64(area.StartAddr))
 		}
+	}
+	return addresses, err
+}
+
+func checkRuns(pid int, addresses []int64) error {
+	for _, address := range addresses {
 		var run kvmRun
-		if _, err := vmm.MemoryOf(pid).ReadAt(run[:], int64(area.StartAddr)); err != nil {
+		if _, err := vmm.MemoryOf(pid).ReadAt(run[:], address); err != nil {
 			return err
 		}
 		if run.isWithinAccess() {

@@ -58,7 +58,7 @@ func newPeer(address string) *peer { return &peer{address: address, hash: hashOf
 
 func newClient(credential *certs.Credential) *http.Client {
 	transport := &http.Transport{
-		DisableCompression: true, MaxIdleConnsPerHost: 16, MaxIdleConns: 1024, IdleConnTimeout: idleTimeout / 2,
+		DisableCompression: true, MaxIdleConnsPerHost: 64, MaxIdleConns: 1024, IdleConnTimeout: idleTimeout / 2,
 		TLSHandshakeTimeout: relayPatience, MaxResponseHeaderBytes: maxHeader,
 	}
 	if credential != nil {
@@ -86,7 +86,7 @@ func (s *Swarm) Fetch(ctx context.Context, layer string, p []byte, offset int64)
 		path := fmt.Sprintf("/layers/%s?offset=%d&length=%d&relay=%t", layer, offset, len(p), relay)
 		switch err := s.get(ctx, to.peer, path, permit, p); {
 		case err == nil:
-			s.noteGift(g, stripe, to.peer, len(p))
+			s.noteGift(g, to.peer, offset, int64(len(p)))
 			return true
 		case ctx.Err() != nil:
 			return false
@@ -171,15 +171,6 @@ func (s *Swarm) get(ctx context.Context, from *peer, path, permit string, p []by
 	return err
 }
 
-func (s *Swarm) noteGift(g *group, stripe int64, from *peer, bytes int) {
-	s.fetched.Add(int64(bytes))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !slices.Contains(g.gave[stripe], from) {
-		g.gave[stripe] = append(g.gave[stripe], from)
-	}
-}
-
 // noteFailure takes the error of a request that a peer should have served.
 func (s *Swarm) noteFailure(g *group, m *member, err error) {
 	s.mu.Lock()
@@ -210,17 +201,4 @@ func (s *Swarm) setAside(p *peer, least time.Duration, why error) {
 	p.pause.begin(least)
 	s.failures.Add(1)
 	s.log.Info("fetching nothing from a peer for a while", "peer", p.address, "why", why)
-}
-
-// Suspect implements cache.Peers. A peer relays bytes before it has verified them, so it may only have been lied to itself.
-func (s *Swarm) Suspect(layer string, offset, length int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	g := s.groups[layer]
-	for stripe := offset / cache.StripeSize; g != nil && stripe*cache.StripeSize < offset+length; stripe++ {
-		for _, p := range g.gave[stripe] {
-			s.setAside(p, wrongPause, errWrong)
-		}
-		delete(g.gave, stripe)
-	}
 }

@@ -74,9 +74,8 @@ type group struct {
 	seed  uint64
 	// sources are the chains of this host that have the layer. They are weak, because chains are never closed.
 	sources []weak.Pointer[cache.Source]
-	members []*member // in the order in which they came
-	// gave has, for each stripe, the peers that have sent bytes of it.
-	gave map[int64][]*peer
+	members []*member         // in the order in which they came
+	gifts   map[int64][]*gift // by stripe
 
 	permit  string
 	checker permit.Checker
@@ -122,7 +121,7 @@ func (s *Swarm) Join(source *cache.Source) {
 		}
 		g := s.groups[l.Id]
 		if g == nil {
-			g = &group{layer: &api.Layer{Id: l.Id, Key: l.Key, Spec: l.Spec}, seed: hashOf(l.Id), gave: map[int64][]*peer{}}
+			g = &group{layer: &api.Layer{Id: l.Id, Key: l.Key, Spec: l.Spec}, seed: hashOf(l.Id), gifts: map[int64][]*gift{}}
 			s.groups[l.Id] = g
 		}
 		g.sources = slices.DeleteFunc(g.sources, func(p weak.Pointer[cache.Source]) bool { return p == pointer || p.Value() == nil })
@@ -161,6 +160,11 @@ func (g *group) source() *cache.Source {
 		}
 	}
 	return nil
+}
+
+// placeIn returns the layer's place in a chain that has it.
+func (g *group) placeIn(source *cache.Source) int {
+	return slices.IndexFunc(source.Chain(), func(l *api.Layer) bool { return l.Id == g.layer.Id })
 }
 
 // ask starts to ask about some layers of a chain, with one call for each shard. The caller holds the lock.

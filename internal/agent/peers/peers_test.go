@@ -268,6 +268,33 @@ func TestALyingPeerIsSetAsideAndCastsNoDoubtOnTheStore(t *testing.T) {
 	}
 }
 
+func TestARelayPassesOnNoWrongChunk(t *testing.T) {
+	f := newFleet(t)
+	whole := []layer.Extent{{Length: fileSize}}
+	liar := f.startHost()
+	liar.lies.Store(true)
+	f.check(liar.chain.Prefetch(t.Context(), "disk", whole, cache.Soon))
+	relay := f.startHost()
+	f.check(relay.chain.Prefetch(t.Context(), "disk", whole, cache.Soon)) // which verifies nothing
+	if relay.Stats().FetchedBytes < fileSize/2 {
+		t.Fatalf("the liar has given only %d bytes", relay.Stats().FetchedBytes)
+	}
+	liar.stopServing()
+	last := f.startHost()
+	got := make([]byte, cache.StripeSize)
+	for offset := int64(0); offset < fileSize; offset += cache.StripeSize {
+		if !last.Fetch(t.Context(), f.layer.Id, got, offset) {
+			t.Fatalf("the relay did not give the bytes at %d", offset)
+		}
+		if !bytes.Equal(got, f.object[offset:][:len(got)]) {
+			t.Fatalf("the relay passed on wrong bytes at %d", offset)
+		}
+	}
+	if relay.Stats().Failures == 0 || f.damage.Load() > 0 {
+		t.Errorf("the relay has %+v, and the store has %d reports of damage", relay.Stats(), f.damage.Load())
+	}
+}
+
 func TestOnlyTheStoreConfirmsBytes(t *testing.T) {
 	f := newFleet(t)
 	f.startHost().readAll()

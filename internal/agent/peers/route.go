@@ -12,7 +12,7 @@ import (
 // Hosts may know different readers. A parent always has a higher score than its child, so requests never go in a circle.
 
 // fanOut is how many children a host has in a tree. A deeper tree makes more hosts carry bytes that they do not need.
-const fanOut = 16
+const fanOut = 32
 
 // A member is a peer as a reader of one layer.
 type member struct {

@@ -88,10 +88,10 @@ func (s *Swarm) serve(ctx context.Context, listener net.Listener, from *cache.Ca
 	mux.HandleFunc("GET /layers/{layer}", h.serveLayer)
 	listener = netutil.LimitListener(listener, maxConnections)
 	if s.o.Credential != nil {
-		listener = tls.NewListener(listener, s.o.Credential.HostsTLS())
+		listener = tls.NewListener(corkedListener{listener}, s.o.Credential.HostsTLS())
 	}
 	web := &http.Server{
-		Handler: mux, MaxHeaderBytes: maxHeader, IdleTimeout: idleTimeout, ReadTimeout: 2 * relayPatience, WriteTimeout: 2 * relayPatience,
+		Handler: mux, ConnContext: withConn, MaxHeaderBytes: maxHeader, IdleTimeout: idleTimeout, ReadTimeout: 2 * relayPatience, WriteTimeout: 2 * relayPatience,
 		ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 	}
 	defer web.Close()
@@ -126,8 +126,9 @@ func (h *server) serveLayer(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(h.sendPatience)) // without it, WriteTimeout frees the buffer
 	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 	w.Header().Set("Content-Type", "application/octet-stream")
-	sent, _ := w.Write(data) // the caller notices a failure
-	h.served.Add(int64(sent))
+	if send(w, r, data) == nil { // the caller notices a failure
+		h.served.Add(length)
+	}
 }
 
 // admit returns the group of the layer that a request names, if its permit lets the caller read that layer.
@@ -207,11 +208,12 @@ func (h *server) read(ctx context.Context, g *group, offset, length int64, relay
 		h.buffers.Put(buffer)
 		h.turns.Release(1)
 	}
-	if err := h.cache.ReadCached(turn, g.layer, buffer[:length], offset); err != nil {
+	data = buffer[:length]
+	if h.cache.ReadCached(turn, g.layer, data, offset) != nil || h.vouch(turn, g, data, offset) != nil {
 		release()
 		return nil, nil, lacking
 	}
-	return buffer[:length], release, http.StatusOK
+	return data, release, http.StatusOK
 }
 
 // relay gets some bytes into the cache through any of this host's holds. It fails with client.ErrReleased if none is left.
@@ -223,8 +225,7 @@ func (h *server) relay(ctx context.Context, g *group, offset, length int64) erro
 		if source == nil {
 			return client.ErrReleased
 		}
-		place := slices.IndexFunc(source.Chain(), func(l *api.Layer) bool { return l.Id == g.layer.Id })
-		err := source.Relay(ctx, place, offset, length)
+		err := source.Relay(ctx, g.placeIn(source), offset, length)
 		if !errors.Is(err, client.ErrReleased) {
 			return err
 		}

@@ -32,8 +32,9 @@ func (m *memory) pushCaptured() error {
 	group.SetLimit(int(max(1, coreCount()/2)))
 	for some := range slices.Chunk(runs, runsPerTask) {
 		group.Go(func() error {
-			return m.pushBatch(func(b *batch) error {
-				for _, run := range m.pushed.missing(some...) {
+			to := m.target.Load()
+			return m.pushBatch(to, func(b *batch) error {
+				for _, run := range to.missing(some...) {
 					if err := b.add(run.Offset, run.Length, read); err != nil {
 						return err
 					}

@@ -1,6 +1,7 @@
 package resume
 
 import (
+	"github.com/tidemark/tidemark/internal/agent/family"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/layer"
 )
@@ -65,7 +66,18 @@ func (p *Prefetcher) Reading(image *volume.Image, offset int64) {
 	if m.chain == nil || !m.claim(r) {
 		return
 	}
-	p.follow(func() { m.chain.Guess(m.ctx, r.file, r.extent()) })
+	p.follow(func() {
+		if !m.chain.Guess(m.ctx, r.file, r.extent()) {
+			m.unclaim(r)
+		}
+	})
+}
+
+// unclaim lets the next read in a region try again. The host may be able to afford the guess by then.
+func (m *memory) unclaim(r region) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.fetched, r)
 }
 
 // claim reports whether the caller should fetch a region. Such a guess must not compete with a working set that is still loading.
@@ -79,22 +91,43 @@ func (m *memory) claim(r region) bool {
 	return true
 }
 
-// Faulted is called after a page of the memory file has been read. The rest of the page's chunk was
+// Faulted is called after a page of the memory file, or of one of its bases, has been read. The rest of the page's chunk was
 // decoded with it, so Faulted pushes those pages too, which saves the VM their faults. This is also
 // how pages return after the kernel has evicted them. A VM that keeps faulting in one region is
 // likely to touch all of it, so then the whole region is pushed. Faulted does not wait for the
 // pushes.
-func (p *Prefetcher) Faulted(image *volume.Image, offset int64) {
+func (p *Prefetcher) Faulted(image *volume.Image, base *family.Base, offset int64) {
 	m := p.readable(image)
 	if m == nil {
 		return
 	}
 	m.faulted.Add(1)
-	m.pushed.faulted(offset)
+	to := m.followFault(base, offset)
+	to.pagesAt(offset).faulted(offset)
 	p.follow(func() {
-		m.report("pushing around a fault", m.pushAround(offset))
+		m.report("pushing around a fault", m.pushAround(to, offset))
+		if ahead := m.runAhead(to, offset); ahead.Length > 0 {
+			m.report("pushing ahead of a fault", m.push([]layer.Extent{ahead}))
+			return
+		}
 		m.report("pushing the region of a fault", m.pushRegionIfDue(offset))
 	})
+}
+
+// runAhead returns what a strained host pushes after a fault that continues a run of pages: half as much again, as runs of
+// all lengths occur. Such a fault says nothing about the rest of its region. For any other fault the range is empty.
+func (m *memory) runAhead(to *target, offset int64) layer.Extent {
+	if !m.chain.IsStrained() {
+		return layer.Extent{}
+	}
+	start := max(0, offset-regionSize)
+	if gaps := to.missing(layer.Extent{Offset: start, Length: offset - start}); len(gaps) > 0 {
+		start = gaps[len(gaps)-1].Offset + gaps[len(gaps)-1].Length
+	}
+	if offset-start < layer.ChunkSize {
+		return layer.Extent{}
+	}
+	return layer.Extent{Offset: offset, Length: (offset - start) / 2 / pageSize * pageSize}
 }
 
 // pushRegionIfDue counts a fault, and pushes its region once the region has had enough faults.
@@ -162,7 +195,7 @@ type neighbourhood struct {
 	zeros int64 // where that range begins
 }
 
-func (m *memory) pushAround(offset int64) error {
+func (m *memory) pushAround(to *target, offset int64) error {
 	var n neighbourhood
 	for piece := range m.file().Pieces(offset, 1) {
 		n.chunk = piece.Chunk
@@ -182,8 +215,8 @@ func (m *memory) pushAround(offset int64) error {
 		_, err := m.image.ReadAt(m.ctx, p, offset)
 		return err
 	}
-	return m.pushBatch(func(b *batch) error {
-		for _, missing := range m.pushed.missing(near) {
+	return m.pushBatch(to, func(b *batch) error {
+		for _, missing := range to.missing(near) {
 			for piece := range m.file().Pieces(missing.Offset, missing.Length) {
 				if piece.Chunk != n.chunk {
 					continue

@@ -15,8 +15,10 @@ const (
 	// idleInterval is the shortest period over which idleness is measured. The kernel counts in
 	// steps of 10 ms.
 	idleInterval = 100 * time.Millisecond
-	// minIdle is the fraction of CPU time that must be idle before we do speculative work.
-	minIdle = 0.2
+	// minIdle is the fraction of CPU time that must be idle before we do speculative work. A host that has been busy needs
+	// calmIdle, because a crowd of VMs that wait for their pages leaves gaps.
+	minIdle  = 0.2
+	calmIdle = 0.5
 )
 
 // An IdleMeter tells whether the host has spare CPU time. If it has none, prefetching only slows
@@ -44,7 +46,11 @@ func (m *IdleMeter) IsBusy() bool {
 		return m.wasBusy
 	}
 	idle, total := m.read()
-	m.wasBusy = idle-m.idle < minIdle*(total-m.total)
+	least := minIdle
+	if m.wasBusy {
+		least = calmIdle
+	}
+	m.wasBusy = idle-m.idle < least*(total-m.total)
 	m.readAt = time.Now()
 	m.idle = idle
 	m.total = total

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -36,17 +35,18 @@ type learner struct {
 	cancel context.CancelFunc
 
 	mu         sync.Mutex
-	candidates map[int]bool
+	candidates map[int]Scan
 	vmm        int // the first of the candidates that mapped the memory file, or 0
+	scanVMM    Scan
 	touched    workingSet
-	isTouched  map[uint32]bool // has the same pages
-	recorded   workingSet      // what a Review last wrote, or nil
+	isTouched  []uint64   // has a bit for each of the same pages
+	recorded   workingSet // what a Review last wrote, or nil
 	// began is when the VMM was found, and reviewed is when Review last looked at it.
 	began, reviewed time.Time
 }
 
 func newLearner(m *memory, v *volume.Volume) *learner {
-	l := &learner{memory: m, volume: v, candidates: map[int]bool{}, isTouched: map[uint32]bool{}}
+	l := &learner{memory: m, volume: v, candidates: map[int]Scan{}}
 	l.ctx, l.cancel = context.WithCancel(m.ctx)
 	return l
 }
@@ -81,16 +81,16 @@ func (p *Prefetcher) Opened(v *volume.Volume, pid int) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.vmm == 0 && !l.candidates[pid] && len(l.candidates) < maxCandidates {
+	if l.vmm == 0 && l.candidates[pid] == nil && len(l.candidates) < maxCandidates {
 		l.memory.use()
-		l.candidates[pid] = true
-		go l.watch(pid)
+		l.candidates[pid] = p.o.Watch(pid, l.memory.image)
+		go l.watch(pid, l.candidates[pid])
 	}
 }
 
 // watch scans a process's page tables until the process turns out not to be the VMM, or enough
 // pages have been seen.
-func (l *learner) watch(pid int) {
+func (l *learner) watch(pid int, scan Scan) {
 	defer l.dropCandidate(pid)
 	began := time.Now()
 	makeExact := sync.OnceFunc(func() {
@@ -105,22 +105,20 @@ func (l *learner) watch(pid int) {
 		if age > watchFor || !clock.Sleep(l.ctx, max(minInterval, age/4)) {
 			return
 		}
-		pages, err := l.scan(pid)
+		pages, err := scan()
 		if errors.Is(err, fs.ErrNotExist) || err != nil && age > mapWithin {
 			return
 		}
 		if err != nil {
 			continue
 		}
-		wantsMore := l.add(pid, pages)
+		wantsMore := l.add(pid, scan, pages)
 		if !wantsMore {
 			return
 		}
 		makeExact()
 	}
 }
-
-func (l *learner) scan(pid int) ([]uint32, error) { return l.memory.o.Touched(pid, l.memory.image) }
 
 func (l *learner) dropCandidate(pid int) {
 	l.mu.Lock()
@@ -130,18 +128,20 @@ func (l *learner) dropCandidate(pid int) {
 
 // add records the pages that a process has touched, and reports whether to keep scanning that
 // process.
-func (l *learner) add(pid int, pages []uint32) bool {
+func (l *learner) add(pid int, scan Scan, pages []uint32) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.vmm != 0 && l.vmm != pid {
 		return false
 	}
 	if l.vmm == 0 {
-		l.vmm, l.began = pid, time.Now()
+		l.vmm, l.scanVMM, l.began = pid, scan, time.Now()
 	}
 	for _, page := range pages {
-		if len(l.touched) < maxPages && !l.isTouched[page] {
-			l.isTouched[page] = true
+		word, bit := int(page/64), uint64(1)<<(page%64)
+		l.isTouched = append(l.isTouched, make([]uint64, max(0, word+1-len(l.isTouched)))...)
+		if len(l.touched) < maxPages && l.isTouched[word]&bit == 0 {
+			l.isTouched[word] |= bit
 			l.touched = append(l.touched, page)
 		}
 	}
@@ -160,12 +160,12 @@ func (p *Prefetcher) Review(v *volume.Volume) (record func(*volume.Checkpoint) e
 	if isDue := l.beginReview(); !isDue {
 		return keep
 	}
-	for _, pid := range l.toScan() {
-		pages, err := l.scan(pid)
+	for pid, scan := range l.toScan() {
+		pages, err := scan()
 		// A scan fails if the process is not the VMM or has exited. We then rely on the earlier
 		// scans.
 		if err == nil {
-			l.add(pid, pages)
+			l.add(pid, scan, pages)
 		}
 	}
 
@@ -232,16 +232,16 @@ func (l *learner) current() workingSet {
 
 // toScan returns the processes to scan at a checkpoint. That is the VMM, or all the candidates if
 // the VMM is not known yet. It returns none if the working set is full.
-func (l *learner) toScan() []int {
+func (l *learner) toScan() map[int]Scan {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.touched) == maxPages {
 		return nil
 	}
 	if l.vmm != 0 {
-		return []int{l.vmm}
+		return map[int]Scan{l.vmm: l.scanVMM}
 	}
-	return slices.Collect(maps.Keys(l.candidates))
+	return maps.Clone(l.candidates)
 }
 
 // hasData reports whether the memory file has any stored data. If not, the VM was booted and not

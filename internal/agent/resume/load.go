@@ -99,11 +99,31 @@ func (m *memory) beginLoad() bool {
 	return true
 }
 
-func (m *memory) endLoad() {
+// endLoad reports whether the caller must load the working set once more.
+func (m *memory) endLoad() (mustRepeat bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.loading = false
+	m.loading, m.isLoadStale = m.isLoadStale, false
 	m.loadedAt = time.Now()
+	return m.loading
+}
+
+// loadAgain is for a working set that has been pushed to the wrong file.
+func (m *memory) loadAgain() {
+	m.mu.Lock()
+	m.isLoadStale = m.loading
+	wasLoaded := !m.loadedAt.IsZero()
+	m.loadedAt = time.Time{}
+	m.mu.Unlock()
+	if wasLoaded {
+		m.use()
+	}
+}
+
+func (m *memory) mustRepeatLoad() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.isLoadStale
 }
 
 // stage returns the runs of one stage of the working set, which may have none.
@@ -121,14 +141,12 @@ func (m *memory) stage(stage int) []layer.Extent {
 // load brings in the working set, one stage after another. Fetching runs one stage ahead of pushing,
 // because it costs a quarter of the CPU and saves the VM from waiting for the store.
 func (m *memory) load() error {
-	defer m.endLoad()
 	if len(m.set) == 0 {
 		return nil
 	}
-	defer m.countAsLoader()()
-	m.pushed.forgetAll() // an earlier load may have been long ago
+	m.target.Load().own.forgetAll() // an earlier load may have been long ago
 	var fetching errgroup.Group
-	for stage := 0; len(m.stage(stage)) > 0; stage++ {
+	for stage := 0; len(m.stage(stage)) > 0 && (stage == 0 || !m.mustRepeatLoad()); stage++ {
 		isDue := m.awaitTurn(stage)
 		if !isDue {
 			break
@@ -183,37 +201,17 @@ func (m *memory) inStage(stage int, work func([]layer.Extent) error) error {
 	return work(ranges)
 }
 
-// countAsLoader lets relatives know that this file's layers are being decoded, until end is called.
-func (m *memory) countAsLoader() (end func()) {
-	count := func(change int) {
-		m.Prefetcher.mu.Lock()
-		defer m.Prefetcher.mu.Unlock()
-		for _, l := range m.chain.Chain() {
-			m.loaders[l.Id] += change
-			if m.loaders[l.Id] == 0 {
-				delete(m.loaders, l.Id)
-			}
-		}
-	}
-	count(1)
-	return func() { count(-1) }
-}
-
-// hasRelatives reports whether several working sets are being loaded from a chunk's layer.
-func (m *memory) hasRelatives(chunk *layer.Chunk) bool {
-	m.Prefetcher.mu.Lock()
-	defer m.Prefetcher.mu.Unlock()
-	return m.loaders[m.chain.Chain()[chunk.Layer()].Id] > 1
-}
-
 // push fetches some ranges of the memory file, the earlier ones first, and puts them into the page cache.
 // It leaves out the pages that are there already.
 func (m *memory) push(ranges []layer.Extent) error {
-	plan := m.plan(m.pushed.missing(ranges...))
+	to := m.target.Load()
+	pages, release := to.claim(ranges)
+	defer release()
+	plan := m.plan(to, pages)
 	group, ctx := errgroup.WithContext(m.ctx)
 	group.SetLimit(streams)
 	group.Go(func() error {
-		return m.pushBatch(func(b *batch) error { return addPieces(b, plan.zeros, nil) })
+		return m.pushBatch(to, func(b *batch) error { return addPieces(b, plan.zeros, nil) })
 	})
 	for _, run := range plan.runs() {
 		group.Go(func() error { return m.loadRun(ctx, plan, run) })
@@ -223,6 +221,7 @@ func (m *memory) push(ranges []layer.Extent) error {
 
 // A plan says where some pages of a memory file are stored.
 type plan struct {
+	to     *target
 	pieces map[*layer.Chunk][]layer.Piece
 	// places has, for each chunk, the index of the first requested range that needs it. A lower
 	// index is more urgent.
@@ -232,8 +231,8 @@ type plan struct {
 
 func (m *memory) file() *layer.Image { return m.chain.Layers().Image(m.image.Name()) }
 
-func (m *memory) plan(ranges []layer.Extent) *plan {
-	p := &plan{pieces: map[*layer.Chunk][]layer.Piece{}, places: map[*layer.Chunk]int{}}
+func (m *memory) plan(to *target, ranges []layer.Extent) *plan {
+	p := &plan{to: to, pieces: map[*layer.Chunk][]layer.Piece{}, places: map[*layer.Chunk]int{}}
 	for place, run := range ranges {
 		for piece := range m.file().Pieces(run.Offset, run.Length) {
 			if piece.Chunk == nil {
@@ -285,12 +284,8 @@ func (m *memory) loadRun(ctx context.Context, p *plan, run []*layer.Chunk) error
 	defer giveBack()
 	timer := time.AfterFunc(maxYield, giveBack)
 	defer timer.Stop()
-	decode := m.chain.Layers().Read
-	if m.hasRelatives(run[0]) {
-		decode = m.chain.DecodeShared
-	}
-	return m.pushBatch(func(b *batch) error {
-		return decode(ctx, run, func(chunk *layer.Chunk, data []byte) error {
+	return m.pushBatch(p.to, func(b *batch) error {
+		return m.chain.Layers().Read(ctx, run, func(chunk *layer.Chunk, data []byte) error {
 			return addPieces(b, p.pieces[chunk], data)
 		})
 	})

@@ -4,6 +4,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/tidemark/tidemark/internal/agent/family"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/layer"
 )
@@ -13,6 +14,7 @@ var hostPageSize = int64(os.Getpagesize())
 // A batch collects pages, to push many at once. Handing a push to its thread costs more than copying a page.
 type batch struct {
 	memory *memory
+	to     *target
 	buffer *[layer.MaxChunkSize]byte
 	used   int
 	runs   []fusedev.Pages
@@ -21,8 +23,8 @@ type batch struct {
 var buffers = sync.Pool{New: func() any { return new([layer.MaxChunkSize]byte) }}
 
 // pushBatch calls collect to fill a batch, and pushes all the pages that it adds.
-func (m *memory) pushBatch(collect func(*batch) error) error {
-	b := &batch{memory: m, buffer: buffers.Get().(*[layer.MaxChunkSize]byte)}
+func (m *memory) pushBatch(to *target, collect func(*batch) error) error {
+	b := &batch{memory: m, to: to, buffer: buffers.Get().(*[layer.MaxChunkSize]byte)}
 	defer buffers.Put(b.buffer)
 	err := collect(b)
 	if err != nil {
@@ -58,16 +60,39 @@ func (b *batch) add(offset, length int64, read func(p []byte, offset int64) erro
 }
 
 func (b *batch) flush() error {
-	if len(b.runs) == 0 {
-		return nil
-	}
-	err := b.memory.o.Push(b.memory.image, b.runs)
-	if err == nil {
-		for _, run := range b.runs {
-			b.memory.pushed.add(run.Offset, int64(len(run.Data)))
+	var own, shared []fusedev.Pages
+	for _, run := range b.runs {
+		for part, isShared := range b.to.plan.Split(extentOf(run)) {
+			pages := fusedev.Pages{Offset: part.Offset, Data: run.Data[part.Offset-run.Offset:][:part.Length]}
+			if isShared {
+				shared = append(shared, pages)
+			} else {
+				own = append(own, pages)
+			}
 		}
 	}
-	b.runs = b.runs[:0]
-	b.used = 0
-	return err
+	b.runs, b.used = b.runs[:0], 0
+	if len(shared) > 0 {
+		if err := b.push(b.to.plan.Base, shared); err != nil {
+			return err
+		}
+	}
+	if len(own) > 0 {
+		return b.push(nil, own)
+	}
+	return nil
+}
+
+func (b *batch) push(base *family.Base, runs []fusedev.Pages) error {
+	if err := b.memory.o.Push(b.memory.image, base, runs); err != nil {
+		return err
+	}
+	for _, run := range runs {
+		b.to.markPresent(extentOf(run))
+	}
+	return nil
+}
+
+func extentOf(run fusedev.Pages) layer.Extent {
+	return layer.Extent{Offset: run.Offset, Length: int64(len(run.Data))}
 }

@@ -8,63 +8,57 @@ import (
 
 const regionPages = regionSize / pageSize
 
+// A pageState says how far a page is on its way into the page cache.
+type pageState uint8
+
+const (
+	absent pageState = iota
+	// claimed means that a push has planned to bring the page. Other pushes then leave it out, unless a fault is near.
+	claimed
+	present
+)
+
 // pushedPages remembers which pages of a memory file the kernel has been given, so that
 // they are not decoded and pushed again. The kernel evicts pages without telling the
 // agent, so this is only a guess. A wrong guess costs one fault, which corrects it.
 type pushedPages struct {
 	mu      sync.Mutex
-	regions map[int64]*[regionPages]bool
+	regions map[int64]*[regionPages]pageState
 }
 
-// has reports whether a page is marked as pushed. The caller holds p.mu.
-func (p *pushedPages) has(offset int64) bool {
-	pages := p.regions[offset/regionSize]
-	return pages != nil && pages[offset%regionSize/pageSize]
+// at returns the state of a page. The caller holds p.mu.
+func (p *pushedPages) at(offset int64) *pageState {
+	if p.regions == nil {
+		p.regions = map[int64]*[regionPages]pageState{}
+	}
+	if p.regions[offset/regionSize] == nil {
+		p.regions[offset/regionSize] = new([regionPages]pageState)
+	}
+	return &p.regions[offset/regionSize][offset%regionSize/pageSize]
 }
 
-// add marks a range of whole pages as pushed.
-func (p *pushedPages) add(offset, length int64) {
+// update calls change with the state of each page of a range.
+func (p *pushedPages) update(r layer.Extent, change func(offset int64, state *pageState)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.regions == nil {
-		p.regions = map[int64]*[regionPages]bool{}
-	}
-	for at := offset; at < offset+length; at += pageSize {
-		if p.regions[at/regionSize] == nil {
-			p.regions[at/regionSize] = new([regionPages]bool)
-		}
-		p.regions[at/regionSize][at%regionSize/pageSize] = true
+	for offset := r.Offset; offset < r.Offset+r.Length; offset += pageSize {
+		change(offset, p.at(offset))
 	}
 }
 
-// faulted marks a page that the kernel has just read. If the page was marked already, the kernel must
+// faulted marks a page that the kernel has just read. If the page was present already, the kernel must
 // have evicted it, and probably its neighbours too, so the marks of its region are cleared first.
 func (p *pushedPages) faulted(offset int64) {
 	p.mu.Lock()
-	if p.has(offset) {
+	defer p.mu.Unlock()
+	if *p.at(offset) == present {
 		delete(p.regions, offset/regionSize)
 	}
-	p.mu.Unlock()
-	p.add(offset, pageSize)
+	*p.at(offset) = present
 }
 
 func (p *pushedPages) forgetAll() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.regions = nil
-}
-
-// missing returns the parts of some ranges of whole pages that have not been pushed, in the same order.
-func (p *pushedPages) missing(ranges ...layer.Extent) []layer.Extent {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	var missing []layer.Extent
-	for _, r := range ranges {
-		for at := r.Offset; at < r.Offset+r.Length; at += pageSize {
-			if !p.has(at) {
-				missing = appendPage(missing, at)
-			}
-		}
-	}
-	return missing
 }

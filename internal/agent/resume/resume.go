@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/family"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/volume/cache"
@@ -26,15 +27,20 @@ import (
 // reloadAfter is how long we assume that a pushed working set stays in the page cache.
 const reloadAfter = 10 * time.Second
 
+// A Scan returns the pages of a memory file that are in a process's page tables. It fails if the process does not map the file.
+type Scan func() ([]uint32, error)
+
 // Options configure a Prefetcher.
 type Options struct {
-	// Push puts whole pages of a memory file into the kernel's page cache.
-	Push func(image *volume.Image, runs []fusedev.Pages) error
-	// Touched returns the pages of a memory file that are in a process's page tables.
-	// It fails if the process does not map the file.
-	Touched func(pid int, image *volume.Image) ([]uint32, error)
+	// Push puts whole pages of a memory file into the kernel's page cache: that of one of its bases, unless that is nil.
+	Push func(image *volume.Image, base *family.Base, runs []fusedev.Pages) error
+	// With ShareMemory, a VMM is expected to map the base that Families chooses.
+	Families    *family.Families
+	ShareMemory bool
+	// Watch returns the Scan of a process. It must not wait.
+	Watch func(pid int, image *volume.Image) Scan
 	// MakeExact is called once for the process that has resumed a volume's VM. From then on, if
-	// possible, Touched has only the pages that the VM uses, and not their neighbours.
+	// possible, a Scan has only the pages that the VM uses, and not their neighbours.
 	MakeExact func(ctx context.Context, v *volume.Volume, pid int)
 	// FillRate is the host's budget for the background fill, in bytes a second. With zero, nothing is filled.
 	FillRate int64
@@ -60,8 +66,6 @@ type Prefetcher struct {
 	images   map[*volume.Image]*memory
 	learners map[*volume.Volume]*learner
 	disks    map[*volume.Volume]*disks
-	// loaders counts, for each layer, the memory files that have it and whose working sets are being loaded.
-	loaders map[string]int
 }
 
 // A job is the prefetching for one memory file, or for the disks of one volume.
@@ -92,7 +96,9 @@ type memory struct {
 	set    workingSet
 	// pushing is the set of neighbourhoods that are being pushed.
 	pushing sync.Map
-	pushed  pushedPages
+	target  atomic.Pointer[target]
+	// wasCorrected is set once a fault has changed the target.
+	wasCorrected atomic.Bool
 	// ownDecoding keeps this file's decoding to half of the cores. Its VMM is starting meanwhile, at a lower priority than ours.
 	ownDecoding *semaphore.Weighted
 
@@ -101,11 +107,12 @@ type memory struct {
 	// working counts the stages that are being fetched or pushed, and faulted counts all faults.
 	working, faulted atomic.Int64
 
-	mu       sync.Mutex
-	loading  bool
-	loadedAt time.Time
-	fetched  map[region]bool
-	faults   map[region]int // since the region was last pushed
+	mu          sync.Mutex
+	loading     bool
+	isLoadStale bool // the load that is under way must be repeated
+	loadedAt    time.Time
+	fetched     map[region]bool
+	faults      map[region]int // since the region was last pushed
 }
 
 // New returns a Prefetcher that has nothing to do yet.
@@ -120,7 +127,6 @@ func New(o Options) *Prefetcher {
 		images:    map[*volume.Image]*memory{},
 		learners:  map[*volume.Volume]*learner{},
 		disks:     map[*volume.Volume]*disks{},
-		loaders:   map[string]int{},
 	}
 }
 
@@ -158,7 +164,10 @@ func (m *memory) use() {
 	}
 	go func() {
 		<-m.listed
-		if mustLoad {
+		if mustLoad && m.o.ShareMemory && !m.wasCorrected.Load() {
+			m.aim(m.o.Families.Choose(m.ctx, m.image))
+		}
+		for ; mustLoad; mustLoad = m.endLoad() {
 			m.report("loading a working set", m.load())
 		}
 		if !wasUsed {
@@ -202,6 +211,7 @@ func (p *Prefetcher) memoryOf(image *volume.Image) (m *memory, isNew bool) {
 		opened: make(chan struct{}), listed: make(chan struct{}),
 		fetched: map[region]bool{}, faults: map[region]int{},
 	}
+	m.target.Store(&target{own: &pushedPages{}})
 	p.images[image] = m
 	return m, true
 }

@@ -37,14 +37,13 @@ func (t *Tracker) registerAreas() error {
 func (t *Tracker) noteArea(region Region, area *procfs.ProcMap) error {
 	start := max(int64(area.StartAddr), region.Address)
 	end := min(int64(area.EndAddr), region.Address+region.Size)
-	isMemoryFile := area.Dev == t.files.Device && area.Inode == t.files.Memory
 	switch {
 	case start >= end:
 	case area.Perms.Shared:
 		return fmt.Errorf("process %d shares its VM's memory at %#x", t.pid, start)
 	case area.Inode == 0:
 		t.anonymous.add(region.offsetOf(start), end-start)
-	case !isMemoryFile || area.Offset != region.offsetOf(int64(area.StartAddr)):
+	case !t.files.isMemory(area) || area.Offset != region.offsetOf(int64(area.StartAddr)):
 		return fmt.Errorf("process %d maps something else than its VM's memory at %#x", t.pid, start)
 	}
 	return nil

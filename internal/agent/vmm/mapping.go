@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
@@ -17,10 +18,11 @@ import (
 
 // A mapping is a memory file in the address space of another process.
 type mapping struct {
-	pid     int
-	start   int64 // the address of the file's first byte
-	size    int64
-	pagemap *os.File
+	pid      int
+	start    int64 // the address of the file's first byte
+	size     int64
+	firstEnd int64 // the address at which its first area ends
+	pagemap  *os.File
 	// withoutScan is set where the kernel lacks PAGEMAP_SCAN, which came with Linux 6.7.
 	withoutScan bool
 }
@@ -31,31 +33,46 @@ type Files struct {
 	Device     uint64 // of the mount
 	Memory     uint64 // the inode of the mapped memory file
 	MemorySize int64
-	Others     []uint64
+	// Bases are the inodes from which parts of the memory file may be mapped instead, where they have the same bytes.
+	Bases  []uint64
+	Others []uint64
+}
+
+// isMemory reports whether an area maps the memory file, or a base in its place.
+func (f Files) isMemory(area *procfs.ProcMap) bool {
+	return area.Dev == f.Device && (area.Inode == f.Memory || slices.Contains(f.Bases, area.Inode))
+}
+
+// memoryAreas returns the areas in which a process maps the memory file, in the order of their addresses.
+// Relatives have bases in common, so a process that maps nothing of the file itself has none.
+func memoryAreas(pid int, files Files) ([]*procfs.ProcMap, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil, err
+	}
+	areas, err := process.ProcMaps()
+	areas = slices.DeleteFunc(areas, func(area *procfs.ProcMap) bool { return !files.isMemory(area) })
+	if !slices.ContainsFunc(areas, func(area *procfs.ProcMap) bool { return area.Inode == files.Memory }) {
+		return nil, err
+	}
+	return areas, err
 }
 
 // findMapping finds the memory file in a process's address space. The process must map the whole
 // file, privately and contiguously, although the kernel may have split the mapping into several
 // areas.
 func findMapping(pid int, files Files) (*mapping, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return nil, err
-	}
-	areas, err := process.ProcMaps()
+	areas, err := memoryAreas(pid, files)
 	if err != nil {
 		return nil, err
 	}
 	m := &mapping{pid: pid}
 	for _, area := range areas {
-		if area.Dev != files.Device || area.Inode != files.Memory {
-			continue
-		}
 		if area.Perms.Shared {
 			return nil, fmt.Errorf("process %d maps the memory file as shared memory; QEMU needs share=off", pid)
 		}
 		if m.size == 0 {
-			m.start = int64(area.StartAddr)
+			m.start, m.firstEnd = int64(area.StartAddr), int64(area.EndAddr)
 		}
 		if area.Offset != m.size || int64(area.StartAddr) != m.start+m.size {
 			return nil, fmt.Errorf("process %d does not map the memory file in one piece", pid)
@@ -65,11 +82,18 @@ func findMapping(pid int, files Files) (*mapping, error) {
 	if m.size != files.MemorySize || m.size == 0 {
 		return nil, fmt.Errorf("process %d maps %d of the memory file's %d bytes; does it run on this volume?", pid, m.size, files.MemorySize)
 	}
-	m.pagemap, err = os.Open(fmt.Sprintf("/proc/%d/pagemap", pid))
-	if err != nil {
-		return nil, fmt.Errorf("the agent needs the right to trace the VMM: %w", err)
+	if err := m.openPagemap(); err != nil {
+		return nil, err
 	}
 	return m, nil
+}
+
+func (m *mapping) openPagemap() (err error) {
+	m.pagemap, err = os.Open(fmt.Sprintf("/proc/%d/pagemap", m.pid))
+	if err != nil {
+		return fmt.Errorf("the agent needs the right to trace the VMM: %w", err)
+	}
+	return nil
 }
 
 func (m *mapping) close() { _ = m.pagemap.Close() }
@@ -97,24 +121,6 @@ var (
 	written = pageFilter{anyOf: pageIsPresent | pageIsSwapped, noneOf: pageIsFile}
 	touched = pageFilter{anyOf: pageIsPresent | pageIsSwapped}
 )
-
-// TouchedPages returns the numbers of the 4 KiB pages of a memory file that are in a VMM's page tables, in order.
-func TouchedPages(pid int, files Files) ([]uint32, error) {
-	m, err := findMapping(pid, files)
-	if err != nil {
-		return nil, err
-	}
-	defer m.close()
-	set, err := m.pages(touched)
-	if err != nil {
-		return nil, err
-	}
-	var pages []uint32
-	for page := range set.all() {
-		pages = append(pages, uint32(page))
-	}
-	return pages, nil
-}
 
 func (m *mapping) pages(filter pageFilter) (pageSet, error) {
 	if !m.withoutScan {

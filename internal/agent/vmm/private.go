@@ -116,28 +116,29 @@ func sizeOf(extents []layer.Extent) (size int64) {
 }
 
 // privateAreas returns the areas in which a process maps the memory file. They may lie anywhere, but
-// must be private, and must have each of its pages once. A balloon leaves gaps.
+// must be private, and must have each of its pages once. A balloon leaves gaps. Neighbours are joined.
 func privateAreas(pid int, files Files) ([]*procfs.ProcMap, error) {
-	process, err := procfs.NewProc(pid)
+	areas, err := memoryAreas(pid, files)
 	if err != nil {
 		return nil, err
 	}
-	areas, err := process.ProcMaps()
-	if err != nil {
-		return nil, err
-	}
-	areas = slices.DeleteFunc(areas, func(area *procfs.ProcMap) bool { return area.Dev != files.Device || area.Inode != files.Memory })
 	slices.SortFunc(areas, func(a, b *procfs.ProcMap) int { return cmp.Compare(a.Offset, b.Offset) })
 	notWhole := fmt.Errorf("process %d does not map all of the memory file privately", pid)
 	var covered int64
+	var joined []*procfs.ProcMap
 	for _, area := range areas {
 		if area.Perms.Shared || area.Offset != covered {
 			return nil, notWhole
 		}
 		covered += int64(area.EndAddr - area.StartAddr)
+		if last := len(joined) - 1; last >= 0 && joined[last].EndAddr == area.StartAddr {
+			joined[last].EndAddr = area.EndAddr
+		} else {
+			joined = append(joined, area)
+		}
 	}
 	if covered != files.MemorySize {
 		return nil, notWhole
 	}
-	return areas, nil
+	return joined, nil
 }

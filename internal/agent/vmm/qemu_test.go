@@ -237,7 +237,7 @@ func TestOldKernelsFindTheSamePages(t *testing.T) {
 			t.Errorf("without the scan (%v), %d bytes are dirty, and not %d", m.withoutScan, got.bytes(), len(want)*pageSize)
 		}
 	}
-	all, err := TouchedPages(os.Getpid(), files)
+	all, err := (&Watcher{PID: os.Getpid(), Files: files}).TouchedPages()
 	must(t, err)
 	if !slices.Contains(all, uint32(want[len(want)-1]-1)) {
 		t.Error("a page that was read does not count as touched")

@@ -346,6 +346,7 @@ func (c *chain) readSizes(ctx context.Context, open opener) error {
 	for _, image := range opened.Layers().Images() {
 		c.record.Sizes[image.Name] = image.Size
 	}
+	go opened.Layers().Usage() // the open's reply has it, and a deep chain's takes as long as writing the records
 	return nil
 }
 

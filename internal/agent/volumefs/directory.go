@@ -13,6 +13,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/tidemark/tidemark/internal/agent/family"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/layer"
@@ -54,7 +55,8 @@ func (fs *FS) checkListable(id uint64) fuse.Status {
 func (fs *FS) describeEntry(node any, out *fuse.EntryOut) {
 	out.SetAttrTimeout(fs.describe(node, &out.Attr))
 	out.NodeId = out.Attr.Ino
-	if _, isImage := node.(*image); isImage {
+	switch node.(type) {
+	case *image, *family.Base:
 		// The kernel drops a file's cached pages when it forgets the file's last name.
 		out.SetEntryTimeout(forever)
 	}
@@ -73,6 +75,9 @@ func (fs *FS) child(parent uint64, name string) any {
 	d, isDirectory := fs.node(parent).(*directory)
 	if !isDirectory {
 		return nil
+	}
+	if strings.HasPrefix(name, basePrefix) {
+		return fs.baseIn(d, name)
 	}
 	if IsHidden(name) {
 		return fs.portIn(d, name)
@@ -142,6 +147,11 @@ func (fs *FS) describe(node any, attr *fuse.Attr) time.Duration {
 		attr.Mode = fuse.S_IFREG | 0o666 // so that any user's write gets EROFS, and a warning in the log
 		attr.Size = uint64(node.content.Size())
 		attr.Blocks = node.blocks.of(node.content, 0)
+		valid = forever
+	case *family.Base:
+		attr.Ino = node.ID
+		attr.Mode = fuse.S_IFREG | 0o444
+		attr.Size = uint64(node.Size)
 		valid = forever
 	default:
 		attr.Ino = fuse.FUSE_ROOT_ID
@@ -327,7 +337,10 @@ func (fs *FS) directoryToChange(id uint64, name string) (*directory, fuse.Status
 }
 
 // StatFs reports the free space of the local disk that holds the volumes' writes.
-func (fs *FS) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+func (fs *FS) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	if i, isImage := fs.node(header.NodeId).(*image); isImage {
+		fs.offerBase(i, header.Pid) // QEMU asks just before it maps the file, which another process may have opened for it
+	}
 	var disk syscall.Statfs_t
 	err := syscall.Statfs(fs.o.Disk, &disk)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/internal/agent/family"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/agent/volume"
@@ -60,7 +61,12 @@ func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.S
 	case *image:
 		status := fs.openImage(node, in, out)
 		out.Fh |= fs.holesBit(in.Flags)
+		if status.Ok() {
+			fs.offerBase(node, in.Pid)
+		}
 		return status
+	case *family.Base:
+		return fs.openBase(node, in, out)
 	case *port:
 		return node.open(in, out)
 	}
@@ -82,6 +88,10 @@ func (fs *FS) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		fs.removeWriter(node, in.Fh&^hidesHoles)
 	case *image:
 		fs.closeImage(node, in.Fh&^hidesHoles)
+	case *family.Base:
+		if i := fs.imageWithHandle(in.Fh); i != nil {
+			fs.closeImage(i, in.Fh)
+		}
 	}
 }
 
@@ -102,12 +112,11 @@ func (fs *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Read
 		}
 		return nil, fs.fileStatus(node, err)
 	case *image:
-		node.reads.begin(in.Unique, in.Pid)
-		result, status := fs.readImage(ctx, node, buffer, int64(in.Offset))
-		if status != fusedev.WouldWait {
-			node.reads.end(in.Unique)
+		return fs.readMemory(ctx, in, node, nil, buffer)
+	case *family.Base:
+		if i := fs.imageWithHandle(in.Fh); i != nil {
+			return fs.readMemory(ctx, in, i, node, buffer)
 		}
-		return result, status
 	}
 	return nil, stale
 }
@@ -340,7 +349,7 @@ func (fs *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 			node.directory.recordDiffSync()
 		}
 		return fs.fileStatus(node, node.content.Sync())
-	case *image, *port:
+	case *image, *family.Base, *port:
 		return fuse.OK
 	}
 	return stale

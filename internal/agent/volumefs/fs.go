@@ -24,6 +24,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/time/rate"
 
+	"github.com/tidemark/tidemark/internal/agent/family"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/internal/agent/volume"
@@ -51,11 +52,14 @@ type Options struct {
 	StateFile string
 	// PassesFlushes reports whether each writable drive of a volume's Firecracker passes its guest's flushes on.
 	PassesFlushes func(ctx context.Context, v *volume.Volume, pid int) (bool, error)
-	Handles       *Handles
-	Notes         *Notes
-	Pusher        *fusedev.Pusher
-	Observer      Observer
-	Log           *slog.Logger
+	// Families is told of every image. With ShareMemory, a VMM that maps one is made to map its base too.
+	Families    *family.Families
+	ShareMemory bool
+	Handles     *Handles
+	Notes       *Notes
+	Pusher      *fusedev.Pusher
+	Observer    Observer
+	Log         *slog.Logger
 }
 
 // An Observer is told how volumes are used. Its methods must return at once.
@@ -65,8 +69,8 @@ type Observer interface {
 	// Reading is called before a read of an image, and ReadingDisk before one of a writable file.
 	Reading(image *volume.Image, offset int64)
 	ReadingDisk(v *volume.Volume, file string, offset int64)
-	// Faulted is called when the bytes for a read of an image are ready.
-	Faulted(image *volume.Image, offset int64)
+	// Faulted is called when the bytes for a read of an image are ready. If that was of one of its bases, base is set.
+	Faulted(image *volume.Image, base *family.Base, offset int64)
 	// Release is called when no volume or process uses an image any more.
 	Release(image *volume.Image)
 }
@@ -89,7 +93,9 @@ type FS struct {
 
 	notingFirecrackers sync.Mutex
 
-	nodes sync.Map // node IDs to *directory, *file or *image
+	nodes  sync.Map // node IDs to *directory, *file or *image
+	offers sync.Map // the IDs of threads that are being remapped to their offer
+	reads  memoryReads
 
 	mu          sync.Mutex
 	directories map[string]*directory // by name
@@ -159,6 +165,7 @@ func New(manager *volume.Manager, o Options) *FS {
 		if o.Handles.Uses(content.ID()) {
 			id := nodeID(content.ID(), "")
 			fs.nodes.Store(id, &image{id: id, content: content})
+			o.Families.Add(content)
 		}
 	}
 	var err error
@@ -197,7 +204,7 @@ func (fs *FS) AdmitSpill(bytes int64) (end func(), err error) {
 // image, whose IDs are never reused, and name is empty for the owner itself.
 func nodeID(owner uint64, name string) uint64 {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%d/%s", owner, name))
-	// This avoids the root's ID, and the highest ID, which go-fuse reserves.
+	// This avoids the IDs of the root and of bases, and the highest ID, which go-fuse reserves.
 	return binary.LittleEndian.Uint64(sum[:])>>2 | 1<<62
 }
 
@@ -315,6 +322,11 @@ func (f *file) touch() { f.modified.Store(time.Now().Unix()) }
 
 // node returns the node with an ID, or nil if its volume has been closed or its file was removed.
 func (fs *FS) node(id uint64) any {
-	node, _ := fs.nodes.Load(id)
+	node, isKnown := fs.nodes.Load(id)
+	if !isKnown {
+		if base := fs.o.Families.Base(id); base != nil {
+			return base
+		}
+	}
 	return node
 }

@@ -19,8 +19,9 @@ type Handles struct {
 	dir     string
 	mountID string
 
-	mu   sync.Mutex
-	open map[uint64]map[uint64]bool // by image and then by handle
+	mu     sync.Mutex
+	open   map[uint64]map[uint64]bool // by image and then by handle
+	images map[uint64]uint64          // by handle
 }
 
 // handleFormat makes the name of a handle's file from the IDs of its image and of the handle.
@@ -46,7 +47,7 @@ func (h *Handles) WasServed() bool {
 // LoadHandles returns the handles of a mount, which it keeps under dir. It removes
 // those of earlier mounts, which can no longer be read from.
 func LoadHandles(dir, mountID string) (*Handles, error) {
-	h := &Handles{dir: filepath.Join(dir, mountID), mountID: mountID, open: map[uint64]map[uint64]bool{}}
+	h := &Handles{dir: filepath.Join(dir, mountID), mountID: mountID, open: map[uint64]map[uint64]bool{}, images: map[uint64]uint64{}}
 	err := os.MkdirAll(h.dir, 0o700)
 	if err != nil {
 		return nil, err
@@ -99,6 +100,14 @@ func (h *Handles) remember(image, handle uint64) {
 		h.open[image] = map[uint64]bool{}
 	}
 	h.open[image][handle] = true
+	h.images[handle] = image
+}
+
+func (h *Handles) imageOf(handle uint64) (image uint64, isOpen bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	image, isOpen = h.images[handle]
+	return image, isOpen
 }
 
 func (h *Handles) path(image, handle uint64) string {
@@ -117,6 +126,7 @@ func (h *Handles) add(image, handle uint64) error {
 func (h *Handles) remove(image, handle uint64) error {
 	h.mu.Lock()
 	delete(h.open[image], handle)
+	delete(h.images, handle)
 	if len(h.open[image]) == 0 {
 		delete(h.open, image)
 	}

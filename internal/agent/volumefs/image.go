@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/internal/agent/family"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -28,7 +28,6 @@ type image struct {
 	content *volume.Image
 	paths   []string // one in each volume that has it; guarded by FS.mu
 	blocks  blockCount
-	reads   memoryReads
 }
 
 func (i *image) removePath(path string) {
@@ -43,6 +42,7 @@ func (fs *FS) retainImage(content *volume.Image) *image {
 		content.Retain()
 		node = &image{id: id, content: content}
 		fs.nodes.Store(id, node)
+		fs.o.Families.Add(content)
 	}
 	return node
 }
@@ -55,6 +55,7 @@ func (fs *FS) releaseIfUnused(i *image) {
 	}
 	if fs.nodes.CompareAndDelete(i.id, i) {
 		fs.o.Observer.Release(i.content)
+		fs.o.Families.Remove(i.content)
 		i.content.Release()
 	}
 }
@@ -101,17 +102,32 @@ func (fs *FS) refuse(i *image, header *fuse.InHeader, change string) fuse.Status
 	return fuse.EROFS
 }
 
+// readMemory reads an image, or one of its bases if that is not nil, and lists the request while it has no answer.
+func (fs *FS) readMemory(ctx *callerContext, in *fuse.ReadIn, i *image, base *family.Base, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	fs.reads.begin(in.Unique, in.NodeId, in.Pid)
+	result, status := fs.readImage(ctx, i, base, buffer, int64(in.Offset))
+	if status != fusedev.WouldWait {
+		fs.reads.end(in.Unique)
+	}
+	return result, status
+}
+
 // readImage returns all the bytes that were asked for, however long that takes. A failure would
 // kill the VM, and after a short read the kernel would assume that the file had shrunk, and discard
 // the guest's own writes beyond that point. Only on a fenced host, which can never fetch the bytes, does it fail.
-func (fs *FS) readImage(ctx *callerContext, i *image, buffer []byte, offset int64) (fuse.ReadResult, fuse.Status) {
+func (fs *FS) readImage(ctx *callerContext, i *image, base *family.Base, buffer []byte, offset int64) (fuse.ReadResult, fuse.Status) {
 	length := min(int64(len(buffer)), max(i.content.Size()-offset, 0))
 	buffer = buffer[:length]
 	fs.o.Observer.Reading(i.content, offset)
 	for {
-		n, err := i.content.ReadAt(ctx, buffer, offset)
-		if n == len(buffer) && (err == nil || err == io.EOF) {
-			fs.o.Observer.Faulted(i.content, offset)
+		var err error
+		if base == nil {
+			_, err = i.content.ReadAt(ctx, buffer, offset) // the buffer ends within the file
+		} else {
+			err = fs.o.Families.Read(ctx, i.content, base, buffer, offset)
+		}
+		if err == nil {
+			fs.o.Observer.Faulted(i.content, base, offset)
 			return fuse.ReadResultData(buffer), fuse.OK
 		}
 		if errors.Is(err, volume.ErrFenced) {
@@ -135,13 +151,8 @@ func (fs *FS) readImage(ctx *callerContext, i *image, buffer []byte, offset int6
 // not fault on them. The data must be the image's own bytes, or its chain's. The caller must hold
 // no lock that a read of the image needs.
 func (fs *FS) Push(content *volume.Image, runs []fusedev.Pages) error {
-	page := int64(os.Getpagesize())
-	for _, run := range runs {
-		end := run.Offset + int64(len(run.Data))
-		// The kernel would grow the file to fit a push, and zero the rest of a partial page.
-		if run.Offset < 0 || run.Offset%page != 0 || end > content.Size() || end%page != 0 && end != content.Size() {
-			return fmt.Errorf("bytes %d to %d are not whole pages of a memory file of %d bytes", run.Offset, end, content.Size())
-		}
+	if err := checkPages(runs, content.Size()); err != nil {
+		return err
 	}
 	i, exists := fs.node(nodeID(content.ID(), "")).(*image)
 	if !exists {
@@ -158,4 +169,16 @@ func (fs *FS) Push(content *volume.Image, runs []fusedev.Pages) error {
 	// If the image has no path left, some process still has it open, so the kernel already knows
 	// the node.
 	return fs.o.Pusher.Push(i.id, fs.anyPathOf(i), runs...)
+}
+
+// checkPages refuses a push that would make the kernel grow a file of some size, or zero the rest of a partial page.
+func checkPages(runs []fusedev.Pages, size int64) error {
+	page := int64(os.Getpagesize())
+	for _, run := range runs {
+		end := run.Offset + int64(len(run.Data))
+		if run.Offset < 0 || run.Offset%page != 0 || end > size || end%page != 0 && end != size {
+			return fmt.Errorf("bytes %d to %d are not whole pages of a memory file of %d bytes", run.Offset, end, size)
+		}
+	}
+	return nil
 }

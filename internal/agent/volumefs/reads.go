@@ -1,44 +1,52 @@
 package volumefs
 
 import (
-	"maps"
+	"slices"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
-// memoryReads has the reads of an image that have no answer yet.
+// memoryReads has the reads of images and bases that have no answer yet.
 type memoryReads struct {
-	mu      sync.Mutex
-	threads map[uint64]int // by the ID of the request
+	mu    sync.Mutex
+	reads map[uint64]memoryRead // by the ID of the request
 }
 
-func (r *memoryReads) begin(request uint64, thread uint32) {
+type memoryRead struct {
+	node   uint64
+	thread int
+}
+
+func (r *memoryReads) begin(request, node uint64, thread uint32) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.threads == nil {
-		r.threads = map[uint64]int{}
+	if r.reads == nil {
+		r.reads = map[uint64]memoryRead{}
 	}
-	r.threads[request] = int(thread)
+	r.reads[request] = memoryRead{node, int(thread)}
 }
 
 func (r *memoryReads) end(request uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	delete(r.threads, request)
+	delete(r.reads, request)
 }
 
-// MemoryReads returns the reads of a volume's memory file that have no answer yet, also those of its forks.
-// It maps each request's ID to the thread that has made it.
+// MemoryReads returns the reads of a volume's memory file that have no answer yet, also those of its forks, and those
+// that its relatives have made of their bases. It maps each request's ID to the thread that has made it.
 func (fs *FS) MemoryReads(v *volume.Volume) map[uint64]int {
 	if v.Mapped() == nil {
 		return nil
 	}
-	i, exists := fs.node(nodeID(v.Mapped().ID(), "")).(*image)
-	if !exists {
-		return nil
+	nodes := append(fs.BaseInodes(v.Mapped()), ImageInode(v.Mapped()))
+	threads := map[uint64]int{}
+	fs.reads.mu.Lock()
+	defer fs.reads.mu.Unlock()
+	for request, read := range fs.reads.reads {
+		if slices.Contains(nodes, read.node) {
+			threads[request] = read.thread
+		}
 	}
-	i.reads.mu.Lock()
-	defer i.reads.mu.Unlock()
-	return maps.Clone(i.reads.threads)
+	return threads
 }

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -58,34 +59,44 @@ func (s *Signer) Sign(p Permit) []byte {
 	return append(ed25519.Sign(s.private, body), body...)
 }
 
-// A Checker accepts the permits of one Signer. The zero Checker accepts none.
+// A Checker accepts the permits of one Signer. The zero Checker accepts none. It is safe for concurrent use.
 type Checker struct {
 	public ed25519.PublicKey
 	made   time.Time
+	// opened has the Permit of each text whose signature is right. Checking that again would cost as much as serving a request.
+	opened *sync.Map
 }
 
 // NewChecker takes what Signer.Key has just returned.
 func NewChecker(public []byte, age time.Duration) Checker {
-	return Checker{public: public, made: time.Now().Add(-age)}
+	return Checker{public: public, made: time.Now().Add(-age), opened: &sync.Map{}}
 }
 
 // Check returns a permit's content if it lets the bearer of a credential read a layer now.
 func (c Checker) Check(signed []byte, credential, layer string) (Permit, error) {
-	if len(c.public) != ed25519.PublicKeySize || len(signed) < ed25519.SignatureSize {
-		return Permit{}, ErrInvalid
-	}
-	signature, body := signed[:ed25519.SignatureSize], signed[ed25519.SignatureSize:]
-	if !ed25519.Verify(c.public, body, signature) {
-		return Permit{}, ErrInvalid
-	}
-	var p Permit
-	switch err := json.Unmarshal(body, &p); {
-	case err != nil:
+	switch p, isValid := c.open(signed); {
+	case !isValid:
 		return Permit{}, ErrInvalid
 	case time.Since(c.made) > p.Signed+Life:
 		return Permit{}, ErrExpired
 	case p.Credential != credential || !slices.Contains(p.Layers, layer):
 		return Permit{}, ErrForeign
+	default:
+		return p, nil
 	}
-	return p, nil
+}
+
+func (c Checker) open(signed []byte) (p Permit, isValid bool) {
+	if len(c.public) != ed25519.PublicKeySize || len(signed) < ed25519.SignatureSize {
+		return p, false
+	}
+	if known, isKnown := c.opened.Load(string(signed)); isKnown {
+		return known.(Permit), true
+	}
+	signature, body := signed[:ed25519.SignatureSize], signed[ed25519.SignatureSize:]
+	if !ed25519.Verify(c.public, body, signature) || json.Unmarshal(body, &p) != nil {
+		return Permit{}, false
+	}
+	c.opened.Store(string(signed), p)
+	return p, true
 }

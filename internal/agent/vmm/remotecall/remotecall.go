@@ -15,9 +15,6 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
-// ErrForbidden means that a seccomp filter of the process does not allow the call, which was therefore not made.
-var ErrForbidden = errors.New("its seccomp filter does not allow that")
-
 // errBusy means that the thread was doing something else than to wait.
 var errBusy = errors.New("its main thread was never idle")
 

@@ -9,9 +9,6 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/vmm/tracee"
 )
 
-// instructionBytes is the length of the instruction "syscall".
-const instructionBytes = 2
-
 // A caller is the thread that is to make our call.
 type caller struct{ *tracee.Thread }
 
@@ -73,7 +70,11 @@ func (t caller) stopAtEntryOf(number uint64) (unix.PtraceRegs, error) {
 func (t caller) replace(registers unix.PtraceRegs, number, argument uint64) error {
 	registers.Orig_rax = number
 	registers.Rdi = argument
-	if err := t.checkFilters(registers); err != nil {
+	filters, err := t.Filters()
+	if err != nil {
+		return err
+	}
+	if err := filters.Check(registers); err != nil {
 		return err
 	}
 	return unix.PtraceSetRegs(t.ID, &registers)
@@ -85,10 +86,7 @@ func (t caller) finish(own unix.PtraceRegs) (int, error) {
 	if err != nil {
 		return 0, fmt.Errorf("the call may have been made, and is not repeated: %w", err)
 	}
-	const noSystemCall = ^uint64(0)
-	own.Rip -= instructionBytes
-	own.Rax = own.Orig_rax
-	own.Orig_rax = noSystemCall
+	own = tracee.BeforeCall(own)
 	if err := unix.PtraceSetRegs(t.ID, &own); err != nil {
 		return 0, err
 	}

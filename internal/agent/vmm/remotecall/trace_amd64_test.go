@@ -96,7 +96,7 @@ func TestACallIsMadeOnlyIfTheFiltersAllowIt(t *testing.T) {
 	}
 	// QEMU's filter kills it for this obsolete call, which only counts the kinds of file system.
 	const countFileSystems = 3
-	if _, err := qemu.Call(t.Context(), unix.SYS_SYSFS, countFileSystems); !errors.Is(err, ErrForbidden) {
+	if _, err := qemu.Call(t.Context(), unix.SYS_SYSFS, countFileSystems); !errors.Is(err, tracee.ErrForbidden) {
 		t.Errorf("a forbidden call gave %v", err)
 	}
 	wantAlive()

@@ -1,18 +1,23 @@
 // Package tracee stops one thread of another process.
 //
 // The process is a VMM with unsaved work, and the caller may be killed at any moment. The kernel then lets the
-// thread go on, so nothing here changes anything that would have to be put back.
+// thread go on, so only a caller that uses DieWithUs may change what would have to be put back.
 package tracee
 
 import (
+	"errors"
 	"os"
 	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // AtSystemCall is the signal of a thread that has stopped at the entry or the exit of a system call.
 const AtSystemCall = unix.SIGTRAP | 0x80
+
+// ErrForbidden means that a seccomp filter of the process does not allow the call, which was therefore not made.
+var ErrForbidden = errors.New("its seccomp filter does not allow that")
 
 // A Thread is one to which this one has attached. No other thread of ours may use it.
 type Thread struct {
@@ -39,6 +44,26 @@ func (t *Thread) request(request int, data uintptr) error {
 		return os.NewSyscallError("ptrace", errno)
 	}
 	return nil
+}
+
+// DieWithUs says whether the kernel is to kill a stopped thread's process if we exit.
+func (t *Thread) DieWithUs(dies bool) error {
+	if dies {
+		return t.request(unix.PTRACE_SETOPTIONS, unix.PTRACE_O_TRACESYSGOOD|unix.PTRACE_O_EXITKILL)
+	}
+	return t.request(unix.PTRACE_SETOPTIONS, unix.PTRACE_O_TRACESYSGOOD)
+}
+
+// Block sets which signals a stopped thread blocks, and returns those that it did.
+func (t *Thread) Block(signals uint64) (before uint64, err error) {
+	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGMASK, uintptr(t.ID), unsafe.Sizeof(before), uintptr(unsafe.Pointer(&before)), 0, 0)
+	if errno == 0 {
+		_, _, errno = unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SETSIGMASK, uintptr(t.ID), unsafe.Sizeof(signals), uintptr(unsafe.Pointer(&signals)), 0, 0)
+	}
+	if errno != 0 {
+		return 0, os.NewSyscallError("ptrace", errno)
+	}
+	return before, nil
 }
 
 // Detach lets a stopped thread go.

@@ -1,4 +1,4 @@
-package remotecall
+package tracee
 
 import (
 	"bytes"
@@ -11,21 +11,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// checkFilters returns an error unless each seccomp filter of a stopped thread allows the system call in some
-// registers. A filter may kill the process, so we run the filters ourselves instead of trying the call.
-func (t caller) checkFilters(call unix.PtraceRegs) error {
+// Filters are the seccomp filters of a thread. One may kill the process, so we run them ourselves instead of trying a call.
+type Filters []*bpf.VM
+
+// Filters reads those of a stopped thread.
+func (t *Thread) Filters() (filters Filters, err error) {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", t.ID))
 	if err != nil || bytes.Contains(status, []byte("\nSeccomp:\t0\n")) {
-		return err
+		return nil, err
 	}
-	for index := 0; ; index++ {
-		filter, err := t.filter(index)
+	for {
+		filter, err := t.filter(len(filters))
 		if err == unix.ENOENT {
-			return nil
+			return filters, nil
 		}
 		if err != nil {
-			return fmt.Errorf("reading its seccomp filters, which needs CAP_SYS_ADMIN and an agent without a filter: %w", err)
+			return nil, fmt.Errorf("reading its seccomp filters, which needs CAP_SYS_ADMIN and an agent without a filter: %w", err)
 		}
+		filters = append(filters, filter)
+	}
+}
+
+// Check returns an error unless each filter allows the system call that is being entered with some registers.
+func (f Filters) Check(call unix.PtraceRegs) error {
+	for _, filter := range f {
 		action, err := filter.Run(describeCall(call))
 		if err != nil {
 			return err
@@ -34,9 +43,18 @@ func (t caller) checkFilters(call unix.PtraceRegs) error {
 			return ErrForbidden
 		}
 	}
+	return nil
 }
 
-func (t caller) filter(index int) (*bpf.VM, error) {
+// BeforeCall turns the registers with which a system call is entered into those that make a thread begin it.
+func BeforeCall(call unix.PtraceRegs) unix.PtraceRegs {
+	const instructionBytes, noSystemCall = 2, ^uint64(0)
+	call.Rip -= instructionBytes
+	call.Rax, call.Orig_rax = call.Orig_rax, noSystemCall
+	return call
+}
+
+func (t *Thread) filter(index int) (*bpf.VM, error) {
 	raw := make([]bpf.RawInstruction, unix.BPF_MAXINSNS)
 	length, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SECCOMP_GET_FILTER,
 		uintptr(t.ID), uintptr(index), uintptr(unsafe.Pointer(&raw[0])), 0, 0)
