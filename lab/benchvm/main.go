@@ -36,8 +36,10 @@ var scenarios = []scenario{
 	{"requests", true, (*bench).requests},
 	{"forks", true, (*bench).forks},
 	{"crowd", true, (*bench).crowd},
+	{"relatives", true, (*bench).relatives},
 	{"age", true, (*bench).age},
 	{"others", true, (*bench).others},
+	{"deep", false, (*bench).deep},
 	{"files", false, (*bench).files},
 }
 

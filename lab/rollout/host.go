@@ -21,6 +21,7 @@ func runGuests(p *plan) error {
 		all.Go(func() {
 			sleepUntil(p.startOf(phase) - 3)
 			cmd := exec.Command(must(os.Executable()), "guest", life, fmt.Sprint(child), phase, string(must(json.Marshal(p))))
+			cmd.Env = append(os.Environ(), "TIDEMARK_SHARE_MEMORY=1") // so that the agent treats it as a real VMM
 			cmd.Stdout, cmd.Stderr = out, os.Stderr
 			if err := cmd.Run(); err != nil {
 				failed.Store(true)

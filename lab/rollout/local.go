@@ -80,6 +80,10 @@ func runLocal(args []string) {
 // runIsolated runs one machine. An agent keeps notes in /dev/shm, so each machine gets its own.
 func runIsolated(address string, flags []string) {
 	args := append([]string{"netns", "exec", address}, isolated...)
+	if !strings.HasPrefix(address, fmt.Sprintf("10.0.%d.", hostsSubnet)) {
+		// Agents run at -10. A store that they starved of the shared cores would look like a full link.
+		args = append(args, "nice", "-n", "-15")
+	}
 	args = append(args, "sh", "-c", `mount -t tmpfs tmpfs /dev/shm && exec "$@"`, "-", must(os.Executable()), "machine", "-me", address)
 	cmd := exec.Command("ip", append(args, flags...)...)
 	cmd.Stdout, cmd.Stderr = os.Stderr, os.Stderr
