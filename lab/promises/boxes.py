@@ -37,6 +37,10 @@ def clear_up(user: Client, namespace: str) -> None:
     """Deletes all that a load has left, once the faults have ended."""
     while not os.path.exists(user.run.path("calm")):
         time.sleep(0.2)
+    delete_all(user, namespace)
+
+
+def delete_all(user: Client, namespace: str) -> None:
     for method, field in (("ListSandboxes", "sandboxes"), ("ListSnapshots", "snapshots")):
         for left in user.listing(method, field, namespace=namespace):
             with contextlib.suppress(Refused):  # It is a checkpoint, and has just gone with its sandbox.

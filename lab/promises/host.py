@@ -36,7 +36,7 @@ class Host:
         self.run.rest(delay)
         return self.c.call("Pin", request)
 
-    def add(self, parent="", count=1, cite=None, namespace=NS, upload=True, anywhere=False):
+    def add(self, parent="", count=1, cite=None, namespace=NS, upload=True, anywhere=False, **more):
         """With `anywhere`, which needs a sealed parent or none, the token may name a shard."""
         encrypted = parent in keys or (not parent and random.random() < 0.5)
         key = os.urandom(32)
@@ -61,7 +61,7 @@ class Host:
             blobs.append(parts)
         is_named = anywhere and self.run.upgraded() and random.random() < 0.4
         made = token(shard=random.randrange(self.run.shards) if is_named else None)
-        request = self.request(cite, token=made, parent=parent, layers=specs, presign=True, namespace=namespace)
+        request = self.request(cite, token=made, parent=parent, layers=specs, presign=True, namespace=namespace, **more)
         if encrypted:
             request["encryptionKey"] = base64.b64encode(key).decode()
         added = self.c.call("AddLayers", request)

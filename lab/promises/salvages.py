@@ -1,9 +1,11 @@
-"""After the load, the nodes are killed and the repository is salvaged to the end of its logs. The last audit must then find everything."""
+"""After the load, the nodes are killed in a rush. A salvage to the end of the logs must then keep everything."""
 
 import shutil
 import signal
+import time
 from pathlib import Path
 
+from rush import Rush
 from world import Faults
 
 REQUEST_LIFE = 25  # seconds, in place of 20 minutes. The gateway delays no request for longer.
@@ -14,7 +16,12 @@ class Salvage(Faults):
         operator, settings = self.w.operator, Path(self.run.path("salvage.toml"))
         settings.write_text(Path(self.run.path("node1.toml")).read_text() + f'[testing]\nrequest_life = "{REQUEST_LIFE}s"\n')
         salvage = "salvage", "--config", str(settings), "--yes"
+        rush = Rush(self.run, 42)
+        time.sleep(self.random.uniform(3, 6))
         with self.w.alarms_expected():
+            for node in self.w.nodes:
+                self.w.procs[node].send_signal(signal.SIGSTOP)
+            rush.halt()
             for node in self.w.nodes:
                 self.w.kill(node)
                 shutil.rmtree(self.run.path(node))
@@ -27,3 +34,4 @@ class Salvage(Faults):
             operator.insist("gc", "accept-loss", "--yes")
             operator.insist("gc", "resume", "--restored", "--yes")
         self.w.check_listed_chains()
+        rush.check()

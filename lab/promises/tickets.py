@@ -43,9 +43,11 @@ class TicketHolder(Host):
             return all(int(p.get("group", 0)) == self.groups[p.get("shard", 0)] for p in progress)
 
     def pin(self, snapshot: str, delay: float = 0) -> Json:
-        request = self.request(grant={"snapshot": snapshot}, snapshot=snapshot, presign=True, ticket=self.ticket)
+        return self.pin_early(self.request(grant={"snapshot": snapshot}, snapshot=snapshot, presign=True))
+
+    def pin_early(self, request: Json) -> Json:
         while True:
-            pinned: Json = self.c.call("Pin", request)
+            pinned: Json = self.c.call("Pin", {**request, "ticket": self.ticket})
             settlement = pinned["hold"].get("settlement", {})
             if "receipt" not in settlement:
                 return pinned
