@@ -136,6 +136,10 @@ func (s storedHead) Head() cluster.Head {
 
 func (s storedHead) Version() string { return s.version }
 
+func (s storedHead) Replaced(ctx context.Context) (bool, error) {
+	return s.archive.HeadReplaced(ctx, s.version)
+}
+
 func (s storedHead) Claimed() (claim cluster.Claim) {
 	if json.Unmarshal(s.head.Claim, &claim) != nil {
 		return cluster.Claim{}

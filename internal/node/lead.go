@@ -77,7 +77,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	claimer, claims := rows.(engine.Claimer)
 	owner := ownership.New(ownership.Options{
 		AwaitPoll: n.question.await, LastPoll: n.leasePolls(id), AskQuestion: heads{n}.Ask, Claimed: claims && claimer.Claimed(),
-		Shipper: shipper, ReadHead: n.layers.ReadHeadRecord, StoreIsSlow: n.layers.IsSlow, TakesWrites: n.layers.TakesWrites, AnswerSpacing: n.config.Log.OrDefaults().Spacing,
+		Shipper: shipper, ReadHead: n.layers.ReadHeadRecord, StoreLatency: n.layers.Latency, TakesWrites: n.layers.TakesWrites, AnswerSpacing: n.config.Log.OrDefaults().Spacing,
 		Shard: id, Arbiter: loop, Store: n.layers, Clock: &n.clock, Log: log,
 		Period: cmp.Or(n.config.Testing.RecordEvery, ownership.DefaultPeriod), Epoch: name, EndEpoch: endEpoch,
 		FirstBlock: schema.FirstBlock(n.layers.Repository()), RandomBelow: mathrand.Uint64N, ConfirmRecord: n.layers.ConfirmRecord,

@@ -193,7 +193,7 @@ func (n *node) openEngine(ctx context.Context, mux *http.ServeMux) (rejoined fun
 	options := raft.Options{
 		Config: n.config, Dir: filepath.Join(n.config.Dir, "catalog"), Log: n.log, Credential: n.credential,
 		Repository: n.layers.Cluster(), Health: &n.health, Format: schema.FormatVersion,
-		Archive: heads{n}, Ended: n.endedRows(), PollEvery: n.question.every, Apart: 1 + len(names.Keepers),
+		Archive: heads{n}, Ended: n.endedRows(), PollEvery: n.question.every, TimeLimit: n.layers.TimeLimit, Apart: 1 + len(names.Keepers),
 	}
 	if err := raft.CheckUpgrade(ctx, options, n.upgradeCheck()); err != nil {
 		return nil, err

@@ -138,9 +138,11 @@ func (o *Owner) prepareHead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	o.askFor(record)
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if record.Number > o.needed.Number {
+		o.needed = record
+	}
 	o.mustHead = max(o.mustHead, record.Number)
 	return nil
 }

@@ -25,10 +25,11 @@ const (
 
 // headAges returns the age at which a head with increments is replaced, and that after which it gets no more.
 // The first is over a period, so that the collector's rounds usually come first. The second bounds how long a leader
-// answers after its head was deleted or rolled back, which no increment would show.
+// answers after its head was deleted or rolled back, which no increment would show. A claim takes longer than that.
 func (o *Owner) headAges() (due, limit time.Duration) {
+	const requestsOfRounds = 4 // from the start of one write of the head to the end of the next
 	period := min(o.Period, DefaultPeriod)
-	return period + period/4, 2 * period
+	return period + period/4, 2*period + requestsOfRounds*o.StoreLatency()
 }
 
 // mayIncrement reports whether the needed record may go into an increment. The caller has locked mu.
@@ -37,7 +38,7 @@ func (o *Owner) mayIncrement() bool {
 	hasFreshHead := o.failure == nil && o.inBucket != nil && o.Clock.Monotonic()-o.headAt < limit
 	// An increment cannot clear the head's flags, and none follows a final record.
 	onlyAddsEntries := !o.headAdmitsOthers && !o.needed.Final && !o.chain.tip.Final
-	hasFailed := o.Clock.Monotonic() < o.noIncrementsUntil || o.mustHead > o.chain.inHead
+	hasFailed := o.Clock.Monotonic() < o.noIncrementsUntil || o.brokenAt > o.chain.inHead
 	return o.Overlap > 0 && hasFreshHead && onlyAddsEntries && !hasFailed
 }
 
@@ -67,7 +68,8 @@ func (o *Owner) writeIncrement(ctx context.Context) (time.Duration, error) {
 	defer o.mu.Unlock()
 	o.sending--
 	if err != nil && next.record.Number > o.written.Number {
-		o.mustHead = max(o.mustHead, next.record.Number)
+		o.brokenAt = max(o.brokenAt, next.record.Number)
+		o.mustHead = max(o.mustHead, o.brokenAt)
 		if !errors.Is(err, shipper.ErrTooLarge) {
 			o.noIncrementsUntil = o.Clock.Monotonic() + o.Period
 		}
@@ -121,7 +123,8 @@ func (o *Owner) untilIncrement() time.Duration {
 	now := o.Clock.Monotonic()
 	switch {
 	case o.sending > 0:
-		return o.incrementAt + max(o.AnswerSpacing, time.Duration(o.shards.Load())*spacingPerShard) - now
+		evenly := o.StoreLatency() / time.Duration(o.Overlap) // or else all would leave together, and then none for long
+		return o.incrementAt + max(o.AnswerSpacing, evenly, time.Duration(o.shards.Load())*spacingPerShard) - now
 	case o.urgent > o.chain.tip.Number:
 		return 0
 	}
@@ -234,7 +237,7 @@ func (o *Owner) followChain(ctx context.Context, read []store.Record) (bucketlog
 	if o.Shipper == nil || head.Head == nil || record.Epoch == o.Epoch || !startedCold {
 		return bucketlog.Chain{}, nil
 	}
-	ctx, cancel := o.timeFor(ctx, 2)
+	ctx, cancel := o.timeFor(ctx, 3)
 	defer cancel()
 	return o.Shipper.Archive.Follow(ctx, string(head.Data))
 }

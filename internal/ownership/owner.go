@@ -101,8 +101,8 @@ type Options struct {
 	ReadHead func(ctx context.Context, shard ids.Shard) ([]store.Record, error)
 	// TakesWrites is store.Layers.TakesWrites. It may be nil.
 	TakesWrites func() bool
-	// StoreIsSlow is store.Layers.IsSlow. It may be nil.
-	StoreIsSlow func() bool
+	// StoreLatency is store.Layers.Latency. It may be nil.
+	StoreLatency func() time.Duration
 	// HasLog reports whether the bucket has a head from which this cluster could load the shard. It may be nil.
 	HasLog func(ctx context.Context, shard ids.Shard) (bool, error)
 	// AskQuestion has every running leader write its head, after a cold start that began with no claim. It may be nil.
@@ -181,15 +181,20 @@ type Owner struct {
 	attempt          *Attempt             // the write that ends next
 	failures         int                  // how many attempts have failed since the last that succeeded
 
-	chain             chain
-	sending           int           // how many increments are on their way
-	incrementAt       time.Duration // when the last one began
-	noIncrementsUntil time.Duration // one has failed
+	chain       chain
+	sending     int           // how many increments are on their way
+	incrementAt time.Duration // when the last one began
+	// These say that one has failed: the number of its record, and when the next may be tried.
+	brokenAt          uint64
+	noIncrementsUntil time.Duration
 }
 
 // New returns an owner that does nothing until its tasks run.
 func New(opts Options) *Owner {
 	opts.FirstBlock = max(opts.FirstBlock, 1)
+	if opts.StoreLatency == nil {
+		opts.StoreLatency = func() time.Duration { return 0 }
+	}
 	if opts.Shipper == nil {
 		opts.Overlap = 0
 	}

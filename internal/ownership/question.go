@@ -16,11 +16,14 @@ func (o *Owner) Recheck(ctx context.Context) {
 	_ = o.round(ctx) // The shard's state and Superseded show all that matters of a failure.
 }
 
+// slowStore is the time of a request from which it pays to leave one out.
+const slowStore = 500 * time.Millisecond
+
 // AskForHead is Ask for a poll that is only late. On a slow store every poll is, and answers would always
 // queue behind a round's read and write. So the head is then written with no read, as it is for an answer.
 // Further buckets need a round, because a copy of the cluster may share only those.
 func (o *Owner) AskForHead() {
-	if o.StoreIsSlow == nil || !o.StoreIsSlow() || o.Store.Buckets() > 1 {
+	if o.StoreLatency() < slowStore || o.Store.Buckets() > 1 {
 		o.Ask()
 		return
 	}

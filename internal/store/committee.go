@@ -48,7 +48,7 @@ func newWitnesses(layers *Layers, peers Peers, doubt func()) *witnesses {
 		layers: layers, peers: peers, doubt: doubt,
 		troubled: map[string]time.Time{}, denied: map[string]time.Time{}, blind: map[string]time.Time{}, speeds: map[string]*hedge.Hedger{},
 	}
-	node := &beaconNode{witnesses: w, writes: hedge.Hedger{Rationed: true, Latency: layers.latency}}
+	node := &beaconNode{witnesses: w, writes: hedge.Hedger{Rationed: true, Latency: layers.Latency}}
 	w.rounds, w.ownRounds = beacon.ForChair(node), beacon.ForOneNode(node)
 	return w
 }
@@ -160,7 +160,7 @@ func (w *witnesses) quickest(urls []string) time.Duration {
 			delay = min(delay, speed.Delay())
 		}
 	}
-	return max(delay, w.layers.latency()*3/2)
+	return max(delay, w.layers.Latency()*3/2)
 }
 
 // note remembers how a peer has answered.

@@ -41,14 +41,11 @@ func (l *Layers) Budgets() (budgets []*pace.Budget) {
 	return budgets
 }
 
-// IsSlow reports whether some bucket takes long enough for a request that it pays to leave one out.
-func (l *Layers) IsSlow() bool { return l.latency() >= 500*time.Millisecond }
-
 // IsDistant reports whether a request to some bucket takes longer than a few commits.
-func (l *Layers) IsDistant() bool { return l.latency() >= 10*time.Millisecond }
+func (l *Layers) IsDistant() bool { return l.Latency() >= 10*time.Millisecond }
 
-// latency returns that of the slowest bucket.
-func (l *Layers) latency() (slowest time.Duration) {
+// Latency returns the median time of a request to the slowest bucket.
+func (l *Layers) Latency() (slowest time.Duration) {
 	for _, g := range l.guards {
 		slowest = max(slowest, g.budget.Latency())
 	}

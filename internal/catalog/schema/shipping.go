@@ -110,6 +110,7 @@ func (tx *Tx) RestOnIntent(stamp uint64) {
 	tx.AllowEarly()
 	tx.RestsOn(stamp)
 	tx.intended = stamp
+	tx.NeedsNoLease = true // Whoever deposes this leader finishes the intent too.
 }
 
 // Date returns the node's time, or the store's if they clearly differ. So all shards' dates can be compared.

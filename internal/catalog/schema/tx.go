@@ -50,7 +50,7 @@ type Tx struct {
 	NoRoom *tenants.Exceeded
 	// StandsInOutage keeps the decision even if it cannot be answered, because the bucket is known to be down.
 	StandsInOutage bool
-	// NeedsNoLease says that nobody relies on the answer, so a deposed leader may give it too (G22).
+	// NeedsNoLease says that nobody relies on the answer, or that every later history agrees with it, so a deposed leader may give it too (G22).
 	NeedsNoLease bool
 	// LeaseLeft is for how many more milliseconds the lease lasts (G22).
 	LeaseLeft int64

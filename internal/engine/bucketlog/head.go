@@ -143,6 +143,13 @@ func (a Archive) ReadHead(ctx context.Context) (_ Head, version string, _ error)
 	return h, chain.versionWith(version), err
 }
 
+// HeadReplaced reports whether the head has been written since ReadHead gave a version. It does not look for further increments.
+func (a Archive) HeadReplaced(ctx context.Context, version string) (bool, error) {
+	_, then := splitVersion(version)
+	_, now, err := a.Bucket.ReadHead(ctx)
+	return err == nil && now != then, err
+}
+
 // ReplaceHead writes a head that was made from the one with that version, if the bucket still has
 // that one and no further increment. After any error the write may have taken effect, or may do so later (G14).
 func (a Archive) ReplaceHead(ctx context.Context, h Head, version string) error {

@@ -41,8 +41,10 @@ type Archive interface {
 // A StoredHead is one version of a shard's head.
 type StoredHead interface {
 	Head() cluster.Head
-	// Version differs between any two writes of the head.
+	// Version differs between any two writes of the head or of its increments.
 	Version() string
+	// Replaced reports whether the head itself has been written since. That takes one request, however many increments follow it.
+	Replaced(ctx context.Context) (bool, error)
 	// Claimed returns the claim that began the head's group, or zero if none did.
 	Claimed() cluster.Claim
 	// Overtaken describes a commit that only a history which has confirmed a later head can have, or is nil.
@@ -67,9 +69,18 @@ type Commit struct {
 }
 
 func (e *Engine) readHead(ctx context.Context, shard ids.Shard) (StoredHead, error) {
-	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	ctx, cancel := e.timeForHead(ctx)
 	defer cancel()
 	return e.opts.Archive.ReadHead(ctx, shard)
+}
+
+// timeForHead limits the reading or the claim of a head, which with its increments takes several requests in a row.
+func (e *Engine) timeForHead(ctx context.Context) (context.Context, context.CancelFunc) {
+	const requests = 4
+	if e.opts.TimeLimit == nil {
+		return context.WithTimeout(ctx, bucketTimeout)
+	}
+	return context.WithTimeout(ctx, e.opts.TimeLimit(bucketTimeout, requests))
 }
 
 // learnMembers takes note of a head's member list, so that replicas whose disks are from before a move

@@ -155,6 +155,11 @@ func (h testHead) Version() string        { return fmt.Sprint(h.version) }
 func (testHead) Overtaken() *Commit       { return nil }
 func (h testHead) Claimed() cluster.Claim { return h.claim }
 
+func (h testHead) Replaced(ctx context.Context) (bool, error) {
+	now, err := h.way.ReadHead(ctx, h.shard)
+	return err == nil && now.Version() != h.Version(), err
+}
+
 func (h testHead) Claim(_ context.Context, claim cluster.Claim) error {
 	if err := h.way.reach(); err != nil {
 		return err

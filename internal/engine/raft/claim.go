@@ -33,7 +33,7 @@ type bucketError struct{ error }
 // rests on the latest reports. It returns once the claim's pass is being gossiped.
 func (e *Engine) claim(ctx context.Context, shard ids.Shard, head StoredHead, propose func() (cluster.Claim, error)) error {
 	if !head.Head().Final { // a shard that has stopped has no leader to ask
-		if err := e.question(ctx, shard, head); err != nil {
+		if err := e.question(ctx, head); err != nil {
 			return err
 		}
 	}
@@ -54,7 +54,7 @@ func (e *Engine) claim(ctx context.Context, shard ids.Shard, head StoredHead, pr
 
 // question gives a leader that this node cannot hear the time to object, by changing the head (G3).
 // That keeps a copy of a cluster from deposing its original.
-func (e *Engine) question(ctx context.Context, shard ids.Shard, head StoredHead) error {
+func (e *Engine) question(ctx context.Context, head StoredHead) error {
 	asking, cancel := context.WithTimeout(ctx, bucketTimeout)
 	defer cancel()
 	if err := e.opts.Archive.Ask(asking); err != nil {
@@ -67,11 +67,13 @@ func (e *Engine) question(ctx context.Context, shard ids.Shard, head StoredHead)
 			return ctx.Err()
 		}
 		sent := time.Now()
-		now, err := e.readHead(ctx, shard)
+		reading, cancel := context.WithTimeout(ctx, bucketTimeout)
+		replaced, err := head.Replaced(reading)
+		cancel()
 		if err != nil { // the leader may be unable to respond, so the caller starts over
 			return bucketError{fmt.Errorf("reading the shard's head in the bucket: %w", err)}
 		}
-		if now.Version() != head.Version() {
+		if replaced {
 			return errHeadChanged
 		}
 		// The limit grows, so that a store which is always slow does not keep the shard from starting.
@@ -95,7 +97,7 @@ func (e *Engine) reserveGroup(ctx context.Context, shard ids.Shard, lowest uint6
 }
 
 func (e *Engine) writeClaim(ctx context.Context, shard ids.Shard, head StoredHead, claim cluster.Claim) error {
-	writing, cancel := context.WithTimeout(ctx, bucketTimeout)
+	writing, cancel := e.timeForHead(ctx)
 	defer cancel()
 	err := head.Claim(writing, claim)
 	if err == nil {

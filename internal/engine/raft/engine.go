@@ -51,6 +51,8 @@ type Options struct {
 	Format int
 	// PollEvery is how often every node polls the question. The default is a second.
 	PollEvery time.Duration
+	// TimeLimit is store.Layers.TimeLimit. It may be nil.
+	TimeLimit func(least time.Duration, requests int) time.Duration
 	// Apart is how many of the first shards stand in for each other, and so should not fail together.
 	Apart  int
 	Log    *slog.Logger

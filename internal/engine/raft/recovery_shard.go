@@ -109,6 +109,7 @@ type missingHead struct {
 // Head is final, because no leader could object by changing it.
 func (h missingHead) Head() cluster.Head                       { return cluster.Head{Members: h.members, Final: true} }
 func (missingHead) Version() string                            { return "" }
+func (missingHead) Replaced(context.Context) (bool, error)     { return false, nil }
 func (missingHead) Overtaken() *Commit                         { return nil }
 func (missingHead) Claimed() cluster.Claim                     { return cluster.Claim{} }
 func (missingHead) Claim(context.Context, cluster.Claim) error { return nil }
