@@ -1575,7 +1575,9 @@ type HeartbeatRequest struct {
 	Sender   uint64 `protobuf:"varint,2,opt,name=sender,proto3" json:"sender,omitempty"`                      // ignored
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`                  // ignored
 	// A rising number, which the sender has synced to its state directory. A directory with a lower one is a copy.
-	Beat          uint64               `protobuf:"varint,53,opt,name=beat,proto3" json:"beat,omitempty"`
+	Beat uint64 `protobuf:"varint,53,opt,name=beat,proto3" json:"beat,omitempty"`
+	// This is the holder's last heartbeat, unless it comes back. It has no holds and no ticket, so its silence is not reported.
+	Leaving       bool                 `protobuf:"varint,65,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Credential    *HeartbeatCredential `protobuf:"bytes,54,opt,name=credential,proto3" json:"credential,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1658,6 +1660,13 @@ func (x *HeartbeatRequest) GetBeat() uint64 {
 		return x.Beat
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
 }
 
 func (x *HeartbeatRequest) GetCredential() *HeartbeatCredential {
@@ -6000,7 +6009,7 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"l\n" +
 	"\x13ListHoldersResponse\x12-\n" +
 	"\aholders\x18\x01 \x03(\v2\x13.tidemark.v1.HolderR\aholders\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x83\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9d\x02\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1a\n" +
 	"\bproblems\x182 \x03(\tR\bproblems\x12\x14\n" +
@@ -6008,7 +6017,8 @@ const file_repository_proto_rawDesc = "" +
 	"\troll_call\x184 \x01(\x04R\brollCall\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\x04R\x06sender\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04beat\x185 \x01(\x04R\x04beat\x12@\n" +
+	"\x04beat\x185 \x01(\x04R\x04beat\x12\x18\n" +
+	"\aleaving\x18A \x01(\bR\aleaving\x12@\n" +
 	"\n" +
 	"credential\x186 \x01(\v2 .tidemark.v1.HeartbeatCredentialR\n" +
 	"credential\"a\n" +

@@ -153,6 +153,8 @@ type agent struct {
 	fs         *volumefs.FS
 	fuse       *fusedev.Server
 	prefetcher *resume.Prefetcher
+
+	stopHeartbeats func()
 }
 
 // CheckHost returns an error if an agent on this host could not tell when its disk loses a write, or could not
@@ -237,8 +239,18 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 	}
 	stopCalls()
 	a.drainRequests()
-	a.manager.ReturnTicketsIfIdle()
+	if a.manager.ReturnTicketsIfIdle() && a.life.Ended() == nil {
+		a.leave(context.WithoutCancel(ctx))
+	}
 	return err
+}
+
+// leave is for a host with no volumes, which may never come back.
+func (a *agent) leave(ctx context.Context) {
+	a.stopHeartbeats()
+	if err := a.life.Leave(ctx); err != nil {
+		a.Log.Warn("this host will be reported as silent", "error", err)
+	}
 }
 
 // start adopts the volumes of the last server, and begins to serve them.
@@ -255,7 +267,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	// Work goes on after ctx has ended, for the requests that are being finished.
 	background := context.WithoutCancel(ctx)
 	go a.noteKinds(background)
-	go a.life.KeepAlive(background)
+	a.stopHeartbeats = a.life.StartHeartbeats(background)
 
 	resends := !a.NoResend && fusedev.Resend(from.Device)
 	handlesDir := filepath.Join(a.State, "open")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +21,9 @@ import (
 
 // exitTries is how many closes wait for a killed VMM to go, each for exitGrace. A large one takes seconds to free its memory.
 const exitTries = 10
+
+// closeTimeout bounds the close that follows a kill.
+const closeTimeout = time.Minute
 
 var errWorkedOn = errors.New("the VM was resumed, or its files were written, after its last checkpoint, so it was not ended; suspend it again")
 
@@ -46,6 +50,9 @@ func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeReq
 	if err != nil {
 		return nil, err
 	}
+	// The caller may have died with the VMM, as a container's preStop hook does. Its sandbox must still become free.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	defer cancel()
 	var closed *api.CloseVolumeResponse
 	for range exitTries {
 		closed, err = a.closeNamed(ctx, v.Name(), &api.CloseVolumeRequest{Id: v.ID()}, snapshot)

@@ -91,6 +91,15 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 		return nil, err
 	}
 	reply := &api.HeartbeatResponse{IntervalMs: w.interval.Milliseconds()}
+	if req.Leaving {
+		return arbiter.Decide(ctx, w.arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.HeartbeatResponse, error) {
+			row, _ := tx.Watched(holder.Number)
+			if req.Beat < max(row.Beat, w.Beat(holder.Number)) { // It is late, and the host has come back.
+				return reply, nil
+			}
+			return reply, registry.Leave(tx, holder)
+		})
+	}
 	view := w.arbiter.Committed()
 	if row, watched := view.Watched(holder.Number); watched && view.KnowsAs([]byte(view.State().Secret), holder) {
 		// A node that may no longer be the leader must not accept heartbeats that the real leader

@@ -200,6 +200,42 @@ check_running() {
 	open_sandbox again
 	[ "$(on_agent cat /run/tidemark/volumes/again/note)" = unsaved ]
 	await "the sandbox has its write after a resume, and all is well" on_node tidemark status
+	check_drain
+}
+
+host_is() { on_node tidemark holders machine1 | grep -w "$1"; }
+
+# check_drain evicts a pod that has the guide's hook, and then takes the empty host away.
+check_drain() {
+	kubectl apply -f - >/dev/null <<-END
+		apiVersion: v1
+		kind: Pod
+		metadata: {name: vms, labels: {runs: vms}}
+		spec:
+		  terminationGracePeriodSeconds: 600
+		  containers:
+		    - name: vms
+		      image: localhost/tidemark:1
+		      command: [sh, -c, 'echo drained >/run/tidemark/volumes/again/note; trap exit TERM; echo written; while sleep 1; do :; done']
+		      env: [{name: TIDEMARK_AGENT, value: /var/lib/tidemark-agent/agent.sock}]
+		      lifecycle:
+		        preStop: {exec: {command: [/usr/bin/tidemark, agent, drain, --no-cordon]}}
+		      volumeMounts:
+		        - {name: run, mountPath: /run/tidemark, mountPropagation: HostToContainer}
+		        - {name: state, mountPath: /var/lib/tidemark-agent}
+		  volumes: [{name: run, hostPath: {path: /run/tidemark}}, {name: state, hostPath: {path: /var/lib/tidemark-agent}}]
+	END
+	await "a pod has written to the sandbox" sh -c 'kubectl logs vms | grep written'
+	kubectl drain machine1 --pod-selector runs=vms --force >/dev/null 2>&1
+	[ -z "$(on_agent tidemark volume list --json)" ]
+	open_sandbox last
+	[ "$(on_agent cat /run/tidemark/volumes/last/note)" = drained ]
+	say "a drain has saved the sandbox, and freed it"
+
+	on_agent tidemark volume close last >/dev/null
+	host_is watched >/dev/null
+	kubectl label node machine1 tidemark/host- >/dev/null
+	await "the empty host has left" host_is unwatched
 }
 
 start_control_plane

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -12,6 +13,17 @@ import (
 	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/base/health"
 )
+
+// StartHeartbeats runs KeepAlive in the background. The function that it returns ends that, and waits.
+func (l *Life) StartHeartbeats(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var beating sync.WaitGroup
+	beating.Go(func() { l.KeepAlive(ctx) })
+	return func() {
+		cancel()
+		beating.Wait()
+	}
+}
 
 // KeepAlive sends heartbeats until ctx or the life ends.
 func (l *Life) KeepAlive(ctx context.Context) {
@@ -40,6 +52,18 @@ func (l *Life) KeepAlive(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// Leave tells the catalog to expect no more heartbeats, unless the holder has holds. KeepAlive must have returned.
+// It ends no hold, and the next agent's first heartbeat undoes it.
+func (l *Life) Leave(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, err := range l.Host().Holds(ctx) {
+		return err
+	}
+	_, err := l.o.Client.Raw().Heartbeat(ctx, &api.HeartbeatRequest{Holder: l.identity().Holder, Beat: l.beats.next(), Leaving: true})
+	return err
 }
 
 // Confirm sends a heartbeat at once, registers again if the catalog has lost the holder, and returns

@@ -440,18 +440,20 @@ func (h *holds) awaitReleases(ctx context.Context) error {
 
 // ReturnTicketsIfIdle is for a process that is about to end, so that no roll call waits for a host that may not come
 // back. A host with volumes keeps its ticket, since its VMs are waiting for the next Manager.
-func (m *Manager) ReturnTicketsIfIdle() {
+func (m *Manager) ReturnTicketsIfIdle() (returned bool) {
 	h := m.holds
 	if !isClosed(h.journalOpen) || len(m.Volumes())+len(m.Images()) > 0 {
-		return
+		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 	defer cancel()
 	m.ancestors.DropUnused()
 	_ = h.awaitReleases(ctx) // the next Manager releases what is left
-	if err := h.journal.ReturnTickets(ctx); err != nil {
+	err := h.journal.ReturnTickets(ctx)
+	if err != nil {
 		h.log.Warn("the host is still enrolled for roll calls", "error", err)
 	}
+	return err == nil
 }
 
 func (h *holds) close() error {

@@ -31,6 +31,15 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 	return nil
 }
 
+// Leave stops expecting a holder's heartbeats, until it sends another.
+func Leave(tx *catalog.Tx, holder ids.Holder) error {
+	if !tx.KnowsAs([]byte(tx.State.Secret), holder) {
+		return schema.UnknownHolder
+	}
+	tx.Unwatch(holder.Number)
+	return nil
+}
+
 // unwatchNamed is for a shard that has lost a registration. That may be of a later boot of a silent holder's machine,
 // which the fence agent must not power off. The holders that live are watched again from their next heartbeat.
 // It leaves the forgotten holders, because one of those that was heard anew would end the watches again.

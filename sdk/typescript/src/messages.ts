@@ -965,6 +965,8 @@ export interface HeartbeatRequest {
   sequence: bigint;
   /** A rising number, which the sender has synced to its state directory. A directory with a lower one is a copy. */
   beat: bigint;
+  /** This is the holder's last heartbeat, unless it comes back. It has no holds and no ticket, so its silence is not reported. */
+  leaving: boolean;
   /** set by nodes */
   credential?: HeartbeatCredential;
 }

@@ -841,6 +841,7 @@ const schema: Schema = {
     sender: { type: "bigint" },
     sequence: { type: "bigint" },
     beat: { type: "bigint" },
+    leaving: { type: "boolean" },
     credential: { type: "HeartbeatCredential", shape: "optional" },
   },
   HeartbeatResponse: {

@@ -1026,6 +1026,8 @@ class HeartbeatRequest:
     """ignored"""
     beat: int = 0
     """A rising number, which the sender has synced to its state directory. A directory with a lower one is a copy."""
+    leaving: bool = False
+    """This is the holder's last heartbeat, unless it comes back. It has no holds and no ticket, so its silence is not reported."""
     credential: HeartbeatCredential | None = None
     """set by nodes"""
 
