@@ -41,7 +41,7 @@ func TestADrainSavesWhatItCanAndNamesTheRest(t *testing.T) {
 	w.wantError("a new volume", err, api.HostCordoned)
 
 	w.check(inUse.Close())
-	name, snapshot, _ := strings.Cut(w.run("agent", "drain", "--agent", h.Socket()), "\t")
+	name, snapshot, _ := strings.Cut(w.run("agent", "drain", "--agent", h.Socket()), "  ")
 	if name != "busy" || len(h.volumeNames()) != 0 || len(w.snapshots()) < 3 {
 		t.Fatalf("the second drain saved %q, and left %v and the snapshots %v", name, h.volumeNames(), w.snapshots())
 	}
