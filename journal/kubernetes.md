@@ -49,8 +49,30 @@ QEMU's port forwarding at first reset each `kubectl exec`, because the calls cam
 The mapped process faults its pages in again twice a second. Its longest wait was 3.5 s in the upgrade, 2.3 s when the pod was deleted, and 6.4 s when both processes were killed.
 That is one run, under emulation on a busy machine. The only other run had a wait of 21 s, and did not record in which step. So these say little about real hosts.
 
+## Draining
+
+A drain evicts the VMs' pods and not the agent's, so the agent gets no signal of it.
+
+| Option | |
+|---|---|
+| The agent watches its Node, and suspends everything once that is unschedulable | A plain `kubectl cordon` would then end every VM. The VMs' pods would also need something that holds their eviction up. |
+| The agent watches the pods on its machine | Kubernetes cannot limit that right to one machine, so each host could read every pod's settings. |
+| **A preStop hook in the VMs' pod** | Chosen. That pod needs the program and the socket anyway, to start a VMM. The price is that the chart cannot add the hook to a pod that is not its own. |
+
+If the VMM is its container's first process, the suspension's kill ends the hook too. The call was then cancelled between the kill and the close, which would have left the sandbox taken. So the close now outlives its caller.
+That was found by reading, and no test has a VMM in a pod.
+
+## Hosts that leave
+
+An agent that stops with no volumes returns its ticket, lists its holds, and if there are none sends a last heartbeat. Shard 0 then stops watching it. The heartbeat's number keeps a late one from undoing the next agent's.
+
+| Option | |
+|---|---|
+| Shard 0 fences a silent holder that has no holds | It would cover a machine that is switched off too. But a new volume has no hold until its first checkpoint, and could then never be saved. |
+| The agent fences itself | A fence that came late, or beside the next agent's start, could end that one's holds. Each upgrade of an empty host would also use up a holder. |
+| **The agent asks not to be watched** | Chosen. It ends no hold, so no mistake in it can lose anything. |
+
 ## Not built
 
-- Draining a machine should suspend its sandboxes. A drain evicts the VMs' pods and not the agent's, so this belongs in a VM's launcher.
-- An empty host that leaves should retire its holder, and not show as silent.
+- An empty machine that loses its power is still reported as silent. It has a ticket, which only its own answer or a fence can end.
 - Enrolment outside Kubernetes, with a token that an admin makes.
