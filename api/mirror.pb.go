@@ -167,6 +167,7 @@ type NoteMirrorResponse struct {
 	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"` // by the clock that dates the shard's writes
 	Shards        uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`               // exact on shard 0
 	WasKnown      bool                   `protobuf:"varint,4,opt,name=was_known,json=wasKnown,proto3" json:"was_known,omitempty"`
+	ColdStart     uint64                 `protobuf:"varint,5,opt,name=cold_start,json=coldStart,proto3" json:"cold_start,omitempty"` // it changes whenever the shard starts with no majority of its replicas running
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +228,13 @@ func (x *NoteMirrorResponse) GetWasKnown() bool {
 		return x.WasKnown
 	}
 	return false
+}
+
+func (x *NoteMirrorResponse) GetColdStart() uint64 {
+	if x != nil {
+		return x.ColdStart
+	}
+	return 0
 }
 
 // A MirrorPlace is a position in a shard's log.
@@ -690,14 +698,16 @@ const file_mirror_proto_rawDesc = "" +
 	"\x11NoteMirrorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\x06status\x18\x02 \x01(\v2\x19.tidemark.v1.MirrorStatusR\x06status\x12\x16\n" +
-	"\x06forget\x18\x03 \x01(\bR\x06forget\"\x82\x01\n" +
+	"\x06forget\x18\x03 \x01(\bR\x06forget\"\xa1\x01\n" +
 	"\x12NoteMirrorResponse\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
 	"repository\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
 	"\x06shards\x18\x03 \x01(\rR\x06shards\x12\x1b\n" +
-	"\twas_known\x18\x04 \x01(\bR\bwasKnown\";\n" +
+	"\twas_known\x18\x04 \x01(\bR\bwasKnown\x12\x1d\n" +
+	"\n" +
+	"cold_start\x18\x05 \x01(\x04R\tcoldStart\";\n" +
 	"\vMirrorPlace\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\fR\x06detail\"j\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -73,15 +74,34 @@ func (p *Process) finishedRound(ctx context.Context, round roundRef) (last plan,
 	return last, result.Missed, err
 }
 
-// chooseTime gives a plan its time, and returns that by the clock of each shard (M2). It counts the shards after
-// that time, so one that it does not know has nothing from before.
-func (p *Process) chooseTime(ctx context.Context, r record, next *plan) ([]int64, error) {
-	now := time.Now()
+// chooseTime gives a plan its time, and returns that by the clock of each shard (M2).
+//
+// A cold start may finish checkpoints that were acknowledged before it, under a later date (T3). So the
+// time counts only if each shard had already answered before it, and has not started cold since.
+func (p *Process) chooseTime(ctx context.Context, r record, next *plan) (times []int64, _ error) {
+	const tries = 3
+	for range tries {
+		now, before := time.Now(), p.readings
+		readings, err := p.readClocks(ctx, r, len(next.Chains))
+		if err != nil {
+			return nil, err
+		}
+		p.readings = readings
+		if slices.EqualFunc(before, readings, func(a, b reading) bool { return a.coldStart == b.coldStart }) {
+			next.UnixMs, times = timeOnEach(now, readings)
+			return times, nil
+		}
+	}
+	return nil, errors.New("the first site's shards keep starting anew")
+}
+
+// readClocks also counts the shards. One that it does not know has nothing from before the call.
+func (p *Process) readClocks(ctx context.Context, r record, leastShards int) ([]reading, error) {
 	first, err := p.readClock(ctx, r, 0)
 	if err != nil {
 		return nil, err
 	}
-	readings := make([]reading, max(first.shards, len(next.Chains), 1))
+	readings := make([]reading, max(first.shards, leastShards, 1))
 	readings[0] = first
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(4 * shardsAtOnce)
@@ -91,12 +111,7 @@ func (p *Process) chooseTime(ctx context.Context, r record, next *plan) ([]int64
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	var times []int64
-	next.UnixMs, times = timeOnEach(now, readings)
-	return times, nil
+	return readings, group.Wait()
 }
 
 // A reading is a shard's date, which it took between two of this process's times.
@@ -104,6 +119,7 @@ type reading struct {
 	unixMs         int64
 	sent, received time.Time
 	shards         int
+	coldStart      uint64
 }
 
 func (p *Process) readClock(ctx context.Context, r record, shard ids.Shard) (reading, error) {
@@ -118,7 +134,7 @@ func (p *Process) readClock(ctx context.Context, r record, shard ids.Shard) (rea
 	if reply.Repository != string(r.Repository) {
 		return reading{}, fmt.Errorf("%w: the cluster has repository %s, and the mirror %s", ErrMismatch, reply.Repository, r.Repository)
 	}
-	return reading{reply.UnixMs, sent, time.Now(), int(reply.Shards)}, nil
+	return reading{reply.UnixMs, sent, time.Now(), int(reply.Shards), reply.ColdStart}, nil
 }
 
 // timeOnEach returns a moment from before some readings, by the cluster's clocks and by each shard's.

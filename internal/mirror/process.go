@@ -51,6 +51,7 @@ type Process struct {
 
 	work      *work
 	finished  finishedRound
+	readings  []reading // the last of each shard
 	plannedAt time.Time
 	loggedAt  time.Time
 	problem   string // the last that was logged

@@ -46,7 +46,9 @@ func (l *Local) noteMirror(ctx context.Context, req *api.NoteMirrorRequest) (*ap
 		return nil, api.Errorf(api.InvalidArgument, "status: give a name of one line, and a problem of up to %d bytes", maxMirrorText)
 	}
 	return ownership.Answer(ctx, l.Arbiter, l.Owner, arbiter.Background, func(tx *catalog.Tx) (*api.NoteMirrorResponse, error) {
-		reply := &api.NoteMirrorResponse{Repository: string(l.Owner.Shipper.Archive.Repository), UnixMs: tx.Date(), Shards: uint32(tx.State.Shards)}
+		reply := &api.NoteMirrorResponse{
+			Repository: string(l.Owner.Shipper.Archive.Repository), UnixMs: tx.Date(), Shards: uint32(tx.State.Shards), ColdStart: tx.State.Ownership.ColdStart,
+		}
 		if err := tx.State.Serving(); err != nil || status == nil {
 			return reply, err
 		}

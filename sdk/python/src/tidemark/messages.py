@@ -272,7 +272,7 @@ class CaptureVolumeRequest:
     with the volume's other checkpoints, through outages and its own restarts. It is not saved until AwaitCapture
     has its snapshot: a crash of the machine, or a close with `discard`, loses it.
     
-    The call waits for the bucket only if 256 of the volume's captures are waiting, or the host's take half of its free disk,
+    The call waits for the bucket only if 4,096 of the volume's captures are waiting, or the host's take half of its free disk,
     or it must read bytes that the host lacks. If a capture has failed and nobody has heard of that, the next call fails in its place, once."""
     checkpoint: CheckpointVolumeRequest | None = None
     """It needs a `token`, and has no `last`, `template`, `accept_loss` or `save_as`. A repeat captures nothing more."""
