@@ -55,8 +55,10 @@ type Sandbox struct {
 	Undeletions        uint64            `protobuf:"varint,70,opt,name=undeletions,proto3" json:"undeletions,omitempty"`                                                                // how often it, or one of its checkpoints, has come back from the trash
 	Labels             map[string]string `protobuf:"bytes,65,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as it was created with
 	Parent             string            `protobuf:"bytes,66,opt,name=parent,proto3" json:"parent,omitempty"`                                                                           // the ID of the sandbox from which it was forked, which may be gone; empty if it was made from a snapshot
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The stored size of the layers that its head has beyond those of its source. Only GetSandbox and ListSandboxes set it.
+	OwnBytes      int64 `protobuf:"varint,67,opt,name=own_bytes,json=ownBytes,proto3" json:"own_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sandbox) Reset() {
@@ -213,6 +215,13 @@ func (x *Sandbox) GetParent() string {
 		return x.Parent
 	}
 	return ""
+}
+
+func (x *Sandbox) GetOwnBytes() int64 {
+	if x != nil {
+		return x.OwnBytes
+	}
+	return 0
 }
 
 // The sandbox as it is now, which for a retry may be later than the request left it.
@@ -1504,7 +1513,7 @@ var File_sandbox_proto protoreflect.FileDescriptor
 
 const file_sandbox_proto_rawDesc = "" +
 	"\n" +
-	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\fticket.proto\"\x90\x05\n" +
+	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\fticket.proto\"\xad\x05\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1528,7 +1537,8 @@ const file_sandbox_proto_rawDesc = "" +
 	"\x0fdeleted_unix_ms\x18\xa0\x01 \x01(\x03R\rdeletedUnixMs\x12 \n" +
 	"\vundeletions\x18F \x01(\x04R\vundeletions\x128\n" +
 	"\x06labels\x18A \x03(\v2 .tidemark.v1.Sandbox.LabelsEntryR\x06labels\x12\x16\n" +
-	"\x06parent\x18B \x01(\tR\x06parent\x1a9\n" +
+	"\x06parent\x18B \x01(\tR\x06parent\x12\x1b\n" +
+	"\town_bytes\x18C \x01(\x03R\bownBytes\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"[\n" +

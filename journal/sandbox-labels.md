@@ -13,6 +13,12 @@ A model that wrote a tree search on 0.3 needed a database of its own, only to re
 
 The row already had the original of a fork, but only until the first checkpoint, to recognise a repeated request. The parent is a field of its own, which stays. It is an ID and no reference, so it keeps nothing alive.
 
+## Its own size
+
+`ls` showed 113 MiB for each checkpoint of a tenant that stored 621 KiB, since it counts the template. A sandbox now shows the layers of its head whose serials are above its own, which a read adds up.
+That needs no field, works for sandboxes of earlier versions, and costs a checkpoint nothing. A stored count would have had to follow every merge and rollback.
+It leaves out older checkpoints' layers that a merge has replaced, and those that a volume had saved elsewhere before `--save-as`. What a deletion would free depends on the forks too, and is another question.
+
 ## Not built
 
-A host that creates and opens a sandbox in one call gives it no labels, because its grant would have to name them. A sandbox does not show its own size.
+A host that creates and opens a sandbox in one call gives it no labels, because its grant would have to name them.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"os"
@@ -72,4 +73,37 @@ func TestSandboxesAreFoundByTheirLabelsAndTheirParent(t *testing.T) {
 		w.check(err)
 		w.expect(box.Sequence == 1 && maps.Equal(box.Labels, labels), "other labels")
 	}
+}
+
+func TestASandboxsOwnSizeLeavesOutItsSource(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 2, time.Hour))
+	const size = 1 << 20
+	push := func(args ...string) string {
+		data, path := make([]byte, size), filepath.Join(w.TempDir(), "data")
+		rand.Read(data)
+		w.check(os.WriteFile(path, data, 0o600))
+		return w.cli(0, append([]string{"push", "file" + rand.Text() + "=" + path}, args...)...)
+	}
+	wantMiB := func(name string, want int64) {
+		t.Helper()
+		box, err := w.sdk.Sandbox(w.ctx, name)
+		w.check(err)
+		listed := w.jq(fmt.Sprintf(`.[] | select(.name == %q) | .ownBytes // 0`, name), "sandbox", "list", "rl")
+		if box.OwnBytes/size != want || listed != fmt.Sprint(box.OwnBytes) {
+			t.Errorf("%s has %d bytes of its own, and %s in a listing; want %d MiB", name, box.OwnBytes, listed, want)
+		}
+	}
+	w.cli(0, "sandbox", "create", "rl/root", push())
+	wantMiB("rl/root", 0)
+	push("--sandbox", "rl/root", "--sequence", "0")
+	push("--sandbox", "rl/root", "--sequence", "1")
+	wantMiB("rl/root", 2)
+	for _, fork := range []string{"rl/a", "rl/b", "rl/c"} { // Some are on another shard.
+		w.cli(0, "sandbox", "fork", "rl/root", fork)
+		wantMiB(fork, 0)
+		push("--sandbox", fork, "--sequence", "0")
+		wantMiB(fork, 1)
+	}
+	w.wantText(w.cli(0, "sandbox", "get", "rl/root"), "own size")
 }

@@ -25,6 +25,9 @@ func (p *printer) printSandbox(box *api.Sandbox, err error) error {
 	p.row("head", cmp.Or(box.Head, "none"))
 	p.row("writer", describeWriter(box))
 	p.row("created", timeOf(box.CreatedUnixMs))
+	if box.OwnBytes != 0 {
+		p.row("own size", byteCount(box.OwnBytes))
+	}
 	if box.Parent != "" {
 		p.row("parent", box.Parent)
 	}

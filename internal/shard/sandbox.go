@@ -152,7 +152,7 @@ func showSandbox(tx *catalog.Tx, box schema.Sandbox, err error) (*api.Sandbox, e
 		return nil, err
 	}
 	tx.RestsOn(box.Stamp)
-	return sandboxReply(&tx.View, box), nil
+	return sizedSandboxReply(&tx.View, box), nil
 }
 
 // ListShardSandboxes lists a namespace's sandboxes on this shard.
@@ -176,7 +176,7 @@ func (s *Shard) ListShardSandboxes(ctx context.Context, shardReq *api.ListShardS
 			reply.NextPageToken = fmt.Sprintf("%d.%s", next.Serial, next.Own)
 		}
 		for _, box := range page {
-			reply.Sandboxes = append(reply.Sandboxes, s.withWriterHost(sandboxReply(view.View, box)))
+			reply.Sandboxes = append(reply.Sandboxes, s.withWriterHost(sizedSandboxReply(view.View, box)))
 		}
 		return reply, nil
 	})

@@ -1361,6 +1361,7 @@ const schema: Schema = {
     undeletions: { type: "bigint" },
     labels: { type: "string", shape: "map" },
     parent: { type: "string" },
+    ownBytes: { type: "number" },
   },
   SandboxCheckpoint: {
     sandbox: { type: "string" },

@@ -2065,6 +2065,8 @@ class Sandbox:
     """as it was created with"""
     parent: str = ""
     """the ID of the sandbox from which it was forked, which may be gone; empty if it was made from a snapshot"""
+    own_bytes: int = 0
+    """The stored size of the layers that its head has beyond those of its source. Only GetSandbox and ListSandboxes set it."""
 
 
 @dataclass(frozen=True, kw_only=True)
