@@ -207,6 +207,12 @@ host_is() { on_node tidemark holders machine1 | grep -w "$1"; }
 
 # check_drain evicts a pod that has the guide's hook, and then takes the empty host away.
 check_drain() {
+	# This pod has no VMM to capture, so its sandbox has no memory.
+	on_agent tidemark volume close again >/dev/null
+	local template
+	template=$(on_node sh -c 'echo disk >/tmp/disk && TIDEMARK_STATE=/tmp/commands tidemark push --namespace acme disk=/tmp/disk')
+	sandbox=$(as_scheduler sandbox create acme/disks "$template" --json | jq -r .id)
+	open_sandbox again
 	kubectl apply -f - >/dev/null <<-END
 		apiVersion: v1
 		kind: Pod
@@ -227,7 +233,7 @@ check_drain() {
 	END
 	await "a pod has written to the sandbox" sh -c 'kubectl logs vms | grep written'
 	kubectl drain machine1 --pod-selector runs=vms --force >/dev/null 2>&1
-	[ -z "$(on_agent tidemark volume list --json)" ]
+	[ -z "$(on_agent tidemark agent drain --no-cordon)" ] # The hook has left nothing to save.
 	open_sandbox last
 	[ "$(on_agent cat /run/tidemark/volumes/last/note)" = drained ]
 	say "a drain has saved the sandbox, and freed it"
