@@ -149,4 +149,8 @@ In the third column each node and store was stopped for up to 300 ms, about ever
 - Whatever waits for all buckets nearly always waits for a stopped one. That is why stops for a tenth of the time cost five to fifteen times the median.
 - The next two walls are single nodes. [The chair](the-committees-chair.md#several-chairs) sent four times the median node's packets, and the leader of shard 0 eleven times its bytes.
 - A node that leads nothing took 0.65 cores at 8,000 a second. The largest parts are its write-ahead log, relaying, and watching twenty buckets.
-- Just after it was founded, the cluster could not set a retention rule for 30 s. The cause is unknown.
+- Founding the twenty shards took 12 s. The first false start was probably a load that did not wait for that.
+
+## The question for the full rate
+
+With increments, early holds, several chairs and bounded retries, what is the first wall on the way to 80,000 references a second? That needs the full sixty 8-core nodes, twenty 8-core stores and 24 load machines, but still no large catalog.
