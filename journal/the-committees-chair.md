@@ -70,10 +70,21 @@ And the stores got 6,000 PUTs a second that were no layers, nearly all of them c
 | The chair's round has the checksum probe, for all its callers. | With 20 leaders and 20 buckets, 500 probes a second in place of 5,000. |
 | A beacon goes only to the buckets of its round's objects. | At 100 objects a second in 20 buckets, four fifths of the majority's HEADs. |
 | No witness is late before the node's own look has ended. | On a store that is slow for everybody, all repeated questions. |
-| A large majority has spare voters from the start, and asks the rest only after 250 ms. | It had asked all peers after 50 ms. |
-| Batches of seals are spaced further apart once 16 are in progress. | Calls and probes, while a store stalls. |
+| A large majority has spare voters from the start, and asks two more for each that is late. | It had asked all peers if one was late. |
 
 A repository with one bucket still has one chair, which sends a third of its seals' HEADs.
+
+### One slow chair
+
+[At the full rate](where-the-time-goes.md#the-first-walls-at-the-full-rate) the probes were gone, from 0.3 PUTs for a reference to 0.03. But each batch waits for all four chairs, and one of them had lost 3.5 of its 8 cores to its host.
+When the load doubled to 40,000 a second, that chair took up to 2 s while the others took 80 ms, and so did every checkpoint for eight seconds. At 80,000, each chair had about 2,000 HEADs waiting for one of a bucket's 62 connections.
+
+| Fault | Now |
+|---|---|
+| A late chair stayed for 6 s. | Once it takes four times as long as the rest of its committee, and 250 ms more at least, later seals go to the next candidate. If all three are late the first stays, so lateness still writes at most three times the beacons. |
+| A chair could also lead a shard. | Nodes that lead one, or are known to be slow, come last. |
+| Retention's reads could take half of the connections. | There are twice as many, and it gets a quarter. |
+| Batches of seals were spaced further apart once 16 were in progress. | That is gone. **It was a wrong guess:** a batch's cost is in its objects. The spacing grew to 2 s, and the stores got 360,000 HEADs in one second and 40,000 in the next. |
 
 ### A chair that is told no keys
 

@@ -154,3 +154,25 @@ In the third column each node and store was stopped for up to 300 ms, about ever
 ## The question for the full rate
 
 With increments, early holds, several chairs and bounded retries, what is the first wall on the way to 80,000 references a second? That needs the full sixty 8-core nodes, twenty 8-core stores and 24 load machines, but still no large catalog.
+
+### The first walls at the full rate
+
+This was main with those changes, at 5c6ec30e, in one run of 20 s for each rate. It cost 113 core-hours. No answer was wrong. [The report](runs/results/sixty-5c6ec30e.md) has the rest.
+
+| Offered, a second | 20,000 | 40,000 | 80,000 |
+|---|--:|--:|--:|
+| Served | All | All | **65%** |
+| An echo, p50 and p99, ms | 3, 59 | 3, 29 | 5, 58 |
+| A hold | 17, 283 | 24, 121 | 95, over 5,000 |
+| A checkpoint | 206, 872 | 215, 881 | 2,638, over 5,000 |
+| A fork and its open | 82, 737 | 103, 449 | 1,020, over 5,000 |
+| A node's cores that compute: half, 90%, the last | 1.5, 2.3, 2.8 | 1.7, 3.0, 3.5 | 2.3, 4.3, 5.7 |
+| Stolen: half, 90%, the last | 0.7, 3.1, 4.2 | 0.6, 2.0, 4.1 | 0.7, 2.5, 3.5 |
+| The nodes' µs in Tidemark for a reference | 2,555 | 1,673 | 1,909 |
+| Packets that they send for one | 18 | 13 | 21 |
+
+At 80,000 the median node was half idle. Six nodes held the others up.
+
+1. [The four chairs](the-committees-chair.md#one-slow-chair), whose seals fell behind within a second of the step.
+2. The leaders of the two shards with the most popular templates. They answered 6,000 and 4,700 pins a second at 40,000, and fell behind at about 12,000.
+3. Lateness then made work for those same two. Once calls were 2 s late, `LookUpHold` rose from nothing to 8,000 a second, and `ConfirmLosses` to 1,800. Retries doubled the pins and quintupled the adds.

@@ -53,10 +53,11 @@ const viewLasts = time.Second
 type bucketPeers struct {
 	router *Router
 
-	mu     sync.Mutex
-	zones  map[string]string
-	silent []string
-	viewed time.Time
+	mu       sync.Mutex
+	zones    map[string]string
+	silent   []string
+	occupied map[string]bool
+	viewed   time.Time
 }
 
 func (p *bucketPeers) Self() string { return p.router.config.URL }
@@ -84,6 +85,13 @@ func (p *bucketPeers) IsSilent(url string) bool {
 	return slices.Contains(p.silent, url)
 }
 
+func (p *bucketPeers) IsOccupied(url string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.refresh()
+	return p.occupied[url]
+}
+
 // refresh reads the engine's view again, if that is due. The caller has locked mu.
 func (p *bucketPeers) refresh() {
 	if time.Since(p.viewed) <= viewLasts {
@@ -91,9 +99,13 @@ func (p *bucketPeers) refresh() {
 	}
 	p.silent = p.router.engine.Silent()
 	if replicated, hasView := p.router.engine.(interface{ View() cluster.View }); hasView {
-		p.zones = map[string]string{}
-		for url, node := range replicated.View().Nodes {
-			p.zones[url] = node.Zone
+		view := replicated.View()
+		p.zones, p.occupied = map[string]string{}, map[string]bool{}
+		for url, node := range view.Nodes {
+			p.zones[url], p.occupied[url] = node.Zone, node.Speed.Slow
+		}
+		for _, url := range view.Leading() {
+			p.occupied[url] = true
 		}
 	}
 	p.viewed = time.Now()

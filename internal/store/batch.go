@@ -29,8 +29,6 @@ const (
 	// A batch costs a call to each witness, and a probe unless it has a chair. A node begins one every leastSealSpacing at
 	// most, and a whole cluster one every sealSpacingPerNode, which is well within S3's limit on writes.
 	leastSealSpacing, sealSpacingPerNode = 4 * time.Millisecond, 500 * time.Microsecond
-	// usualSealBatches is how many are in progress, at the least spacing, on a store that does not stall.
-	usualSealBatches = 16
 )
 
 // A seal is one call's part of a batch.

@@ -91,7 +91,7 @@ func (w *witnesses) askMajority(ctx context.Context, sought Sought) error {
 	p := w.newPoll(sought)
 	p.needMajority()
 	p.first += max(p.majority-smallMajority, 0) / spareVoterPer
-	p.spares, p.delay = len(p.unasked), max(p.delay, witnessLate)
+	p.spares = len(p.unasked)
 	if err := p.run(ctx); err != nil || p.hasEnough() {
 		return err
 	}

@@ -298,6 +298,20 @@ func TestChairs(t *testing.T) {
 			}
 			time.Sleep(compareTimeout)
 		},
+		"AChairThatLeadsOrIsLateMakesWay": func(t *testing.T, c *comparingCluster) {
+			nodes, _ := c.startRedirectable()
+			nodes[8].leads.Store(true)
+			nodes[7].delay.Store(int64(time.Second))
+			for range 10 {
+				if !nodes[0].busily().sealsIn(c.original) {
+					t.Fatal("the node seals nothing")
+				}
+			}
+			if leader, late, next := nodes[8].chaired.Load(), nodes[7].chaired.Load(), nodes[6].chaired.Load(); leader != 0 || late != 1 || next != 9 {
+				t.Errorf("the leader chaired %d seals, the late node %d and the next %d", leader, late, next)
+			}
+			time.Sleep(compareTimeout)
+		},
 		"ALayerThatWasNeverUploadedCastsNoDoubt": func(t *testing.T, c *comparingCluster) {
 			nodes, _ := c.startRedirectable()
 			absent := nodes[0].upload(c.twin)

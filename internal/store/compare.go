@@ -63,6 +63,8 @@ type Peers interface {
 	Zones() (own string, others map[string]string)
 	// IsSilent reports whether one of them has not been heard from lately. A store that stalls does not cause that.
 	IsSilent(url string) bool
+	// IsOccupied reports whether a node, which may be this one, leads a shard or is known to be slow.
+	IsOccupied(url string) bool
 	// AnswerProbe calls Layers.AnswerProbe on one of them.
 	AnswerProbe(ctx context.Context, url, name string) (ProbeAnswer, error)
 	// Witness calls Layers.Witness on one of them. It returns ErrBusy if that one is overloaded.

@@ -54,6 +54,7 @@ type comparingNode struct {
 	dropped        atomic.Bool  // its connection is closed during the next call
 	delay          atomic.Int64 // how long it takes to look, as a time.Duration
 	delayForLayers atomic.Int64 // what it adds to that unless it looks for a beacon
+	leads          atomic.Bool
 	chaired        atomic.Int64 // how many objects it has been asked to vouch for
 	cutFrom        sync.Map     // the names of the witnesses that it cannot reach
 }
@@ -86,6 +87,11 @@ func (n *comparingNode) IsSilent(name string) bool {
 func (n *comparingNode) setStopped(stopped bool) {
 	n.frozen.Store(stopped)
 	n.unheard.Store(stopped)
+}
+
+func (n *comparingNode) IsOccupied(name string) bool {
+	peer, running := n.cluster.running.Load(name)
+	return running && peer.(*comparingNode).leads.Load()
 }
 
 func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought) (bool, error) {

@@ -107,7 +107,6 @@ func (f *fault) after(d time.Duration) error {
 func (l *Layers) guard(buckets []s3.Bucket) {
 	l.seals.Run = l.verifyBatch
 	l.seals.Spacing = l.sealSpacing
-	l.seals.Usual = usualSealBatches
 	for i, bucket := range buckets {
 		g := &guard{Bucket: bucket, layers: l, index: i, budget: new(pace.Budget)}
 		if client, isS3 := g.client(); isS3 {

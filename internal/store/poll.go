@@ -239,7 +239,7 @@ func (p *poll) hedge() {
 	if !p.hedged {
 		p.hedged = true
 		p.witnesses.noteLate(p.awaited)
-		p.ask(p.spares)
+		p.ask(min(p.spares, quorum*len(p.awaited)))
 	}
 }
 

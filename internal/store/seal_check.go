@@ -22,8 +22,8 @@ const (
 	// directHeadCost is the time in which the cluster may spend one HEAD, beyond its committees', on having a majority
 	// look for the objects themselves. That is what a chair's rounds would cost. A node may be directBurst ahead.
 	directHeadCost, directBurst = 500 * time.Microsecond, 500 * time.Millisecond
-	// Once the rest of the committee has answered, a chair that is not silent has chairPatience times as long
-	// again, and at least as long as two witnesses in a row. Its own poll may take that long.
+	// Once the rest of the committee has answered, a chair is late after chairPatience times as long again.
+	// Unless it is silent, it is given up only after as long as two witnesses in a row, which its own poll may take.
 	chairPatience = 3
 	// busyChairRests is how long the next chair takes the place of one that has too many calls.
 	busyChairRests = 2 * time.Second
@@ -109,7 +109,7 @@ func (c *sealCheck) shares() (keysOf map[string][]string, exist bool) {
 	w := c.witnesses
 	nodes := append(w.peers.Others(), w.peers.Self())
 	size := len(nodes)
-	chairs := w.chairs.Choose(slices.DeleteFunc(nodes, w.isSilent), size, len(w.layers.guards))
+	chairs := w.chairs.Choose(slices.DeleteFunc(nodes, w.isSilent), w.peers.IsOccupied, size, len(w.layers.guards))
 	keysOf = map[string][]string{}
 	for _, key := range c.keys {
 		chair := chairs[w.layers.bucketOfKey(key)]
@@ -138,7 +138,7 @@ func (c *sealCheck) runWithChairs(ctx context.Context, p *poll, shares map[strin
 	if _, denied := errors.AsType[earlyDenial](outcome); denied {
 		return false, outcome, true
 	}
-	switch answer := w.awaitChairs(awaited, answers, max(chairPatience*time.Since(began), 2*w.timeout())); {
+	switch answer := w.awaitChairs(awaited, answers, time.Since(began)); {
 	case answer.agrees():
 		return answer.checksumsChecked, outcome, true
 	case ctx.Err() != nil:
@@ -185,12 +185,14 @@ type chairsAnswer struct {
 
 // awaitChairs returns the first answer that does not agree, or else one for them all.
 // It counts its patience in ticks, so that a pause of this node does not use it up.
-func (w *witnesses) awaitChairs(awaited []string, answers <-chan chairsAnswer, patience time.Duration) chairsAnswer {
+func (w *witnesses) awaitChairs(awaited []string, answers <-chan chairsAnswer, committeeTook time.Duration) chairsAnswer {
+	var waited time.Duration
+	patience := max(chairPatience*committeeTook, 2*w.timeout())
 	ticker := time.NewTicker(witnessLate)
 	defer ticker.Stop()
 	all := chairsAnswer{testimony{found: true}, true}
 	for len(awaited) > 0 {
-		if i := slices.IndexFunc(awaited, w.isSilent); i >= 0 || patience <= 0 {
+		if i := slices.IndexFunc(awaited, w.isSilent); i >= 0 || waited >= patience {
 			return chairsAnswer{testimony: testimony{url: awaited[max(i, 0)], err: errLateChair}}
 		}
 		select {
@@ -201,7 +203,12 @@ func (w *witnesses) awaitChairs(awaited []string, answers <-chan chairsAnswer, p
 			all.checksumsChecked = all.checksumsChecked && answer.checksumsChecked
 			awaited = slices.DeleteFunc(awaited, func(url string) bool { return url == answer.url })
 		case <-ticker.C:
-			patience -= witnessLate
+			waited += witnessLate
+			if waited >= chairPatience*committeeTook { // This seal goes on waiting, but later ones try another.
+				for _, url := range awaited {
+					w.chairs.NoteLate(url, troubleLasts)
+				}
+			}
 		}
 	}
 	return all

@@ -33,7 +33,7 @@ type Batcher[T any] struct {
 	// IsDear says that a batch costs the same whatever its size. The spacing then always holds, and MaxBatch does not.
 	IsDear bool
 	// Usual, if set, is how many batches may be in progress before each further one doubles the spacing. Batches that
-	// are held up then become larger and fewer, in place of piling up.
+	// are held up then become larger and fewer, in place of piling up. It suits only dear batches: others would come in bursts.
 	Usual int
 
 	mu      sync.Mutex

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -19,37 +20,68 @@ const (
 
 // Chairs chooses whom one node asks to vouch for its objects. Its zero value is ready to use.
 type Chairs struct {
-	mu         sync.Mutex
-	passedOver map[string]time.Time // until when a node is not asked
+	mu sync.Mutex
+	// These say until when a node is not asked, and until when it is asked only if no other candidate is prompt.
+	passedOver, late map[string]time.Time
 }
 
 // Choose returns each bucket's chair, or "" if no candidate is fit. It sorts the URLs of the running nodes, which include this one.
-// The candidates are those with the highest URLs.
-func (c *Chairs) Choose(running []string, nodes, buckets int) []string {
+// The candidates are those with the highest URLs, but those with much else to do come last.
+func (c *Chairs) Choose(running []string, isOccupied func(url string) bool, nodes, buckets int) []string {
 	slices.Sort(running)
 	slices.Reverse(running)
+	var free, occupied []string
+	for _, url := range running {
+		if isOccupied(url) {
+			occupied = append(occupied, url)
+		} else {
+			free = append(free, url)
+		}
+	}
+	ranked := append(free, occupied...)
 	seats := max(min(nodes/nodesPerChair, buckets), 1)
+	ranked = ranked[:min(Candidates*seats, len(ranked))]
 	chairs := make([]string, buckets)
-	now := time.Now()
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	for bucket := range chairs {
-		for rank := bucket % seats; rank < min(Candidates*seats, len(running)); rank += seats {
-			if !now.Before(c.passedOver[running[rank]]) {
-				chairs[bucket] = running[rank]
-				break
-			}
+		if bucket < seats {
+			chairs[bucket] = c.best(ranked, bucket, seats)
+		} else {
+			chairs[bucket] = chairs[bucket%seats]
 		}
 	}
 	return chairs
 }
 
-// PassOver has the next candidate take a chair's place for a while.
-func (c *Chairs) PassOver(chair string, duration time.Duration) {
+// best returns the first prompt candidate for a seat, or else the first that is only late.
+func (c *Chairs) best(ranked []string, seat, seats int) (late string) {
+	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.passedOver == nil {
-		c.passedOver = map[string]time.Time{}
+	for rank := seat; rank < len(ranked); rank += seats {
+		switch url := ranked[rank]; {
+		case now.Before(c.passedOver[url]):
+		case now.Before(c.late[url]):
+			late = cmp.Or(late, url)
+		default:
+			return url
+		}
 	}
-	c.passedOver[chair] = time.Now().Add(duration)
+	return late
+}
+
+// PassOver has the next candidate take a chair's place for a while.
+func (c *Chairs) PassOver(chair string, duration time.Duration) {
+	c.mark(&c.passedOver, chair, duration)
+}
+
+// NoteLate is PassOver for a chair that still works. It stays in office if the others are no better.
+func (c *Chairs) NoteLate(chair string, duration time.Duration) { c.mark(&c.late, chair, duration) }
+
+func (c *Chairs) mark(until *map[string]time.Time, chair string, duration time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if *until == nil {
+		*until = map[string]time.Time{}
+	}
+	(*until)[chair] = time.Now().Add(duration)
 }

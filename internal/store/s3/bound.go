@@ -11,7 +11,7 @@ import (
 // have no descriptors left for its replicas' files. So those reads share a bounded pool. The log and the
 // other records keep their own, so that they never wait behind layers.
 
-// maxLayerConns returns how many connections the reads of layers may have in each of so many buckets. Its glances may have as many again.
+// maxLayerConns returns how many connections the reads of layers may have in each of so many buckets. Its glances may have twice as many.
 func maxLayerConns(buckets int) int {
 	const least, most, share = 16, 1024, 16
 	var descriptors syscall.Rlimit

@@ -87,7 +87,7 @@ func newOneOf(c config.Store, buckets int) (Bucket, error) {
 	s := &Client{transport: transport, bucket: c.Bucket, prefix: c.KeyPrefix(), region: region, where: c.URL + "/" + c.Bucket}
 	transport.layersPrefix = s.prefix + LayersPrefix
 	transport.layerConns = maxLayerConns(buckets)
-	s.glances.inUse = make(chan struct{}, transport.layerConns)
+	s.glances.inUse = make(chan struct{}, 2*transport.layerConns)
 	s.glances.reading = make(chan struct{}, transport.layerConns/2)
 	s.uploadHeaders = uploadHeaders(s3utils.IsAmazonEndpoint(*u))
 	s.credentials = newCredentialCache(c, region, s.ClockOffset)

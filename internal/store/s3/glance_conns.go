@@ -29,7 +29,7 @@ type glanceConns struct {
 	origin  func() *url.URL
 	tls     *tls.Config   // nil for the system's roots
 	inUse   chan struct{} // bounds the connections
-	reading chan struct{} // bounds those of HasBytes, which leaves seals the other half
+	reading chan struct{} // bounds those of HasBytes, which leaves seals three quarters
 
 	mu       sync.Mutex
 	idle     []*glanceConn // the latest last
