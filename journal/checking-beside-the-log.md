@@ -32,7 +32,7 @@ The target of 65 ms is missed. Of the 98, three round trips take 66, three commi
 
 ## Checking the layer while the log is written
 
-This is modelled, as `intent`, and **not built.** A trial with no recovery took a publish from 89 ms to 62.
+This was modelled, as `intent`, and [built later](#what-was-built). A trial with no recovery took a publish from 89 ms to 62.
 
 1. A publish that says `uploaded` first commits an *intent*. That has the snapshot's row, with its ID and dates, and changes nothing that anybody can read.
 2. The head that has the intent is written while the node and its witnesses look for the layer.
@@ -82,3 +82,27 @@ These were later built, as [increments](increments.md). This is their first mode
 
 The last rule leaves one small object for each change of leader, unless answers also need the lease (G22) when their write ends.
 Not modelled are a copy of the disks, which must still leave its original time to object (G3), the witnesses, further buckets, and regrouping, which compares the replicas' logs with the head's position (G2).
+
+## What was built
+
+Intents came after [increments](increments.md), which has the figures for both. [The log's page](../docs/internals/log.md#intents) has the rules. These differ from the plan above.
+
+| The plan | What was built, and why |
+|---|---|
+| Every publish that says `uploaded` | Only checkpoints of sandboxes. Their order is their sequence, so an early date or ID cannot mislead a rule. Plain pushes take seconds anyway. |
+| Always | Only if the store is 10 ms away, and never where all answers wait. Elsewhere the decision costs more than it saves. |
+| A second intent for a sandbox or a token is refused | It replaces the first, whose publish then takes the slow way. So a call that was abandoned holds up nobody. |
+| The answer is early if the sandbox is unchanged | One test, `fits`, serves the publish and the recovery, and one function carries out both. Each of its conditions can only cease to hold, so it holds wherever the log may end between the two. |
+| The outcome's rows carry the intent's stamp | They do, but it still raises the watermark. Listings, events and backups then wait for it, and need not know of intents. |
+| A recovery reports the layers as missing | It looks for them first, for up to 10 s. A layer that it has not found raises no alarm, or a tenant who lies about its uploads could pause deletion at every crash. |
+| A salvage finishes them | Not if it stops at a time, or is from a mirror. Those rows always end among some intents, whose publishes were answered later, and a mirror lacks their layers. |
+
+Snapshots no longer appear in the order of their IDs, and two readers relied on that. Retention's search for changes would have passed over a slow checkpoint until its next full pass, so a listing now says below which ID it is settled.
+The feed of events tells a publish that is deleted in its own commit by the ID's being new, so it now also looks for the end of an intent.
+
+### What it costs
+
+A publish that falsely says `uploaded` used to change nothing. If its shard starts cold within those milliseconds, it now becomes the sandbox's head, with a missing layer. The simulation's first run found that, as an alarm of `fsck`.
+Dropping such an intent would be right for the liar, and would lose a confirmed checkpoint to a false 404. So it stays, and [the guarantees](../docs/reference/guarantees.md#what-can-still-go-wrong) say so.
+
+In 5,000 schedules of `LostCheckpoints`, 972 answered on an intent, 1,064 finished one, and 102 finished one whose layer was never uploaded. None lost an answer.

@@ -53,3 +53,18 @@ None of this is built.
 | The store hashes a server-side copy | No byte reaches a node. | Each check writes the layer again, and not every store hashes what it copies. |
 | **The sandbox's host reads, and answers a challenge** | 2,000 hosts need 17 Mbit/s each, and a host that lies harms only a sandbox that it writes. | It has the bytes in its cache, so only its honesty makes it ask the store. A closed sandbox still needs a node. |
 | A merge names the checkpoint that it continues | The template need not be read, since the doomed one needs every block of it that the merge does. | That rests on the host's word too. |
+
+### If the nodes fall behind
+
+The factor of three holds only while a pass finds one checkpoint due in each sandbox. With *m* due, keep-last-*N* reads *m* + *N* − 1 checkpoints for them. That predicts 92 GETs for the run above, which made 90.
+So nodes that fall behind read less for each deletion, and retention settles at a delay. This is calculated for the same fleet under keep-last-3.
+
+| Each of three nodes can read | Due in a sandbox | A deletion is late by |
+|--:|--:|--:|
+| 11 Gbit/s | 1 | Nothing |
+| 7.5 | 2 | 19 minutes |
+| 5.6 | 4 | An hour |
+| 3.7 or less | Ever more | It never catches up |
+
+A late deletion costs no bytes unless a merge has come since, because the doomed checkpoints are ancestors of the kept ones. That is why the hosts' reading was left unbuilt.
+The reading is limited in objects at once and not in bytes, so on a full link it may delay the replicas' traffic. That has not been measured.

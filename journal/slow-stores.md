@@ -87,6 +87,27 @@ Two designs would mend that. Neither has been modelled or built.
   But if the bucket is rolled back to a head with a short term, a claimer would not outwait the long lease. Today's fixed term is safe even then.
 - **With no lease, a read is answered after a GET of the head that began after its decision,** beside the write that is under way. That changes no claimer. It would take seven requests, or six if the agent made its two reads at once.
 
+### What mended it
+
+Neither was built, and the lease is unchanged. [Increments](increments.md) let a call wait for its own write alone, and their stored chain is the same proof as a head that no claim has landed.
+An [intent](checking-beside-the-log.md) needs no lease, because whoever deposes its leader finishes it too. Three things had kept both from a slow store.
+
+- Increments followed only a head under 2 s old, which no head is there. The limit now has the time of four requests too. A claim takes five, after its 3 s.
+- Every late poll asks for a head, and that stopped the increments until it had landed. Now only a failed increment does.
+- All eight left within 80 ms, and then none for seconds. They are now spread over the time of a request.
+
+Six sandboxes of one agent took checkpoints for 40 s, on three nodes. Each cell is the median of one run on a busy machine, in seconds; a second run at 3 s gave 15.2.
+
+| Each request takes | Before | Now | The slowest | The aim |
+|---|--:|--:|--:|--:|
+| 1.1 s | 4.0 | 2.3 | 2.4 | 5.5 |
+| 2 s | 8.0 | 4.1 | 10.4 | 10 |
+| 3 s | 29.6 | **15.1** | 15.9 | 15 |
+
+So a checkpoint takes two requests while the lease holds, and five beyond that. A lease that followed the store would bring 3 s to two requests as well, at the risk that is named above.
+
+A claimer now reads a head's increments too, so its time limit follows the store, and its wait for an objection reads the head alone. With every node killed, the cluster served again after 141 s at 3 s a request. That was not measured before.
+
 ## Versions
 
 R2 names a version for each PUT. The client now writes and deletes an object of its own, and asks for that version. It accepts the store only if the setting is not on, the deletion leaves no marker, and the version is gone.

@@ -23,6 +23,15 @@ const (
 	spacingPerShard = time.Millisecond
 )
 
+// An incrementPace says when the next increment may begin.
+type incrementPace struct {
+	sending int           // how many are on their way
+	lastAt  time.Duration // when the last one began
+	// failed is the number of the record of the last that has failed. None follows until a head has that, or before restsUntil.
+	failed     uint64
+	restsUntil time.Duration
+}
+
 // headAges returns the age at which a head with increments is replaced, and that after which it gets no more.
 // The first is over a period, so that the collector's rounds usually come first. The second bounds how long a leader
 // answers after its head was deleted or rolled back, which no increment would show. A claim takes longer than that.
@@ -38,7 +47,7 @@ func (o *Owner) mayIncrement() bool {
 	hasFreshHead := o.failure == nil && o.inBucket != nil && o.Clock.Monotonic()-o.headAt < limit
 	// An increment cannot clear the head's flags, and none follows a final record.
 	onlyAddsEntries := !o.headAdmitsOthers && !o.needed.Final && !o.chain.tip.Final
-	hasFailed := o.Clock.Monotonic() < o.noIncrementsUntil || o.brokenAt > o.chain.inHead
+	hasFailed := o.Clock.Monotonic() < o.pace.restsUntil || o.pace.failed > o.chain.inHead
 	return o.Overlap > 0 && hasFreshHead && onlyAddsEntries && !hasFailed
 }
 
@@ -66,12 +75,12 @@ func (o *Owner) writeIncrement(ctx context.Context) (time.Duration, error) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.sending--
+	o.pace.sending--
 	if err != nil && next.record.Number > o.written.Number {
-		o.brokenAt = max(o.brokenAt, next.record.Number)
-		o.mustHead = max(o.mustHead, o.brokenAt)
+		o.pace.failed = max(o.pace.failed, next.record.Number)
+		o.mustHead = max(o.mustHead, o.pace.failed)
 		if !errors.Is(err, shipper.ErrTooLarge) {
-			o.noIncrementsUntil = o.Clock.Monotonic() + o.Period
+			o.pace.restsUntil = o.Clock.Monotonic() + o.Period
 		}
 	}
 	if o.needed.Number > o.written.Number && !o.awaitsIncrement() || o.untilHeadIsDue() <= 0 || o.mustHead > o.chain.inHead {
@@ -103,8 +112,8 @@ func (o *Owner) takeLink() (*link, time.Duration) {
 		if wait := o.untilIncrement(); wait > 0 {
 			return nil, wait
 		}
-		o.incrementAt = o.Clock.Monotonic()
-		o.nextWrite = o.incrementAt + o.spacingAfter(o.needed.Record, o.chain.tip.Number)
+		o.pace.lastAt = o.Clock.Monotonic()
+		o.nextWrite = o.pace.lastAt + o.spacingAfter(o.needed.Record, o.chain.tip.Number)
 		o.chain.extend(o.needed, o.Shipper.Engine.Committed())
 		next = o.chain.unsent()
 	} else {
@@ -114,7 +123,7 @@ func (o *Owner) takeLink() (*link, time.Duration) {
 		o.asked.Notify() // From now on a head will be due.
 	}
 	next.sent = true
-	o.sending++
+	o.pace.sending++
 	return next, 0
 }
 
@@ -122,9 +131,9 @@ func (o *Owner) takeLink() (*link, time.Duration) {
 func (o *Owner) untilIncrement() time.Duration {
 	now := o.Clock.Monotonic()
 	switch {
-	case o.sending > 0:
+	case o.pace.sending > 0:
 		evenly := o.StoreLatency() / time.Duration(o.Overlap) // or else all would leave together, and then none for long
-		return o.incrementAt + max(o.AnswerSpacing, evenly, time.Duration(o.shards.Load())*spacingPerShard) - now
+		return o.pace.lastAt + max(o.AnswerSpacing, evenly, time.Duration(o.shards.Load())*spacingPerShard) - now
 	case o.urgent > o.chain.tip.Number:
 		return 0
 	}

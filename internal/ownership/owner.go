@@ -125,7 +125,7 @@ type Options struct {
 type Owner struct {
 	Options
 	asked, claims task.Notifier
-	increments    task.Notifier
+	increments    task.Notifier // an answer waits for one
 	shards        atomic.Int64  // how many the repository has
 	writes        task.Notifier // a round has written a record
 	furtherFailed task.Notifier
@@ -181,12 +181,8 @@ type Owner struct {
 	attempt          *Attempt             // the write that ends next
 	failures         int                  // how many attempts have failed since the last that succeeded
 
-	chain       chain
-	sending     int           // how many increments are on their way
-	incrementAt time.Duration // when the last one began
-	// These say that one has failed: the number of its record, and when the next may be tried.
-	brokenAt          uint64
-	noIncrementsUntil time.Duration
+	chain chain
+	pace  incrementPace
 }
 
 // New returns an owner that does nothing until its tasks run.
