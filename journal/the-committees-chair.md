@@ -81,7 +81,7 @@ When the load doubled to 40,000 a second, that chair took up to 2 s while the ot
 
 | Fault | Now |
 |---|---|
-| A late chair stayed for 6 s. | Once it takes four times as long as the rest of its committee, and 250 ms more at least, later seals go to the next candidate. If all three are late the first stays, so lateness still writes at most three times the beacons. |
+| A late chair stayed for 6 s. | Once it takes four times as long as the rest of its committee, and 500 ms more at least, later seals go to the next candidate. If all three are late the first stays, so lateness still writes at most three times the beacons. With 250 ms, a new chair that met one slow witness was replaced too. |
 | A chair could also lead a shard. | Nodes that lead one, or are known to be slow, come last. |
 | Retention's reads could take half of the connections. | There are twice as many, and it gets a quarter. |
 | Batches of seals were spaced further apart once 16 were in progress. | That is gone. **It was a wrong guess:** a batch's cost is in its objects. The spacing grew to 2 s, and the stores got 360,000 HEADs in one second and 40,000 in the next. |

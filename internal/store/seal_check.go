@@ -25,6 +25,8 @@ const (
 	// Once the rest of the committee has answered, a chair is late after chairPatience times as long again.
 	// Unless it is silent, it is given up only after as long as two witnesses in a row, which its own poll may take.
 	chairPatience = 3
+	// leastChairDelay leaves a new chair the time to replace a late witness of its own.
+	leastChairDelay = 2 * witnessLate
 	// busyChairRests is how long the next chair takes the place of one that has too many calls.
 	busyChairRests = 2 * time.Second
 )
@@ -204,7 +206,7 @@ func (w *witnesses) awaitChairs(awaited []string, answers <-chan chairsAnswer, c
 			awaited = slices.DeleteFunc(awaited, func(url string) bool { return url == answer.url })
 		case <-ticker.C:
 			waited += witnessLate
-			if waited >= chairPatience*committeeTook { // This seal goes on waiting, but later ones try another.
+			if waited >= max(chairPatience*committeeTook, leastChairDelay) { // This seal goes on waiting, but later ones try another.
 				for _, url := range awaited {
 					w.chairs.NoteLate(url, troubleLasts)
 				}
