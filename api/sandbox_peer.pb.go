@@ -373,6 +373,7 @@ type SandboxSource struct {
 	Refusal       uint32                 `protobuf:"varint,5,opt,name=refusal,proto3" json:"refusal,omitempty"`    // why it cannot be used, as a schema.Refusal; only a caller who may read it is told
 	Missing       bool                   `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`    // as in Snapshot
 	Marks         []*Mark                `protobuf:"bytes,50,rep,name=marks,proto3" json:"marks,omitempty"`        // only for a pin
+	Popular       bool                   `protobuf:"varint,7,opt,name=popular,proto3" json:"popular,omitempty"`    // it is a snapshot from which many sandboxes have started, so its links should linger
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +455,13 @@ func (x *SandboxSource) GetMarks() []*Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *SandboxSource) GetPopular() bool {
+	if x != nil {
+		return x.Popular
+	}
+	return false
 }
 
 // The second step in the repeat of an open that was recorded as a forward, as they were up to row format 12.
@@ -672,7 +680,7 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSandboxesRequestR\arequest\"F\n" +
 	"\x13LookUpSourceRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x17\n" +
-	"\afor_pin\x182 \x01(\bR\x06forPin\"\xdd\x01\n" +
+	"\afor_pin\x182 \x01(\bR\x06forPin\"\xf7\x01\n" +
 	"\rSandboxSource\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1f\n" +
@@ -681,7 +689,8 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\tnamespace\x18\x04 \x01(\tR\tnamespace\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\rR\arefusal\x12\x18\n" +
 	"\amissing\x18\x06 \x01(\bR\amissing\x12'\n" +
-	"\x05marks\x182 \x03(\v2\x11.tidemark.v1.MarkR\x05marks\"\xe7\x01\n" +
+	"\x05marks\x182 \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12\x18\n" +
+	"\apopular\x18\a \x01(\bR\apopular\"\xe7\x01\n" +
 	"\x0ePinBaseRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.tidemark.v1.PinRequestR\arequest\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1f\n" +

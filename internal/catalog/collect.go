@@ -67,6 +67,9 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 		}
 		l, found := tx.LayerOrLink(p.entry.Serial)
 		if found && l.State.Usable() && !tx.Referenced(p.entry.Serial) {
+			if tx.letLinger(l, p.entry.Why) {
+				continue
+			}
 			if tx.State.Spares(p.entry.Serial) {
 				tx.PutRow(schema.Table(schema.TableSpared).Serial(p.entry.Serial), &p.entry)
 				continue

@@ -17,7 +17,7 @@ type Sequencer interface {
 
 // KeepBase makes the reference by which a new sandbox keeps box.Base.Layer, and sets box.Base.Row.
 // If the layer is on another shard, the error may be NeedLink.
-func (tx *Tx) KeepBase(box *schema.Sandbox, request ids.Token, answer LinkAnswer) error {
+func (tx *Tx) KeepBase(box *schema.Sandbox, request ids.Token, isPopular bool, answer LinkAnswer) error {
 	var row schema.Layer
 	var err error
 	if box.Base.Layer.Shard == tx.Shard {
@@ -30,6 +30,10 @@ func (tx *Tx) KeepBase(box *schema.Sandbox, request ids.Token, answer LinkAnswer
 	}
 	if err := tx.requireWhole(row.ID); err != nil {
 		return err
+	}
+	if row.IsLink && isPopular && !row.Lingers {
+		row.Lingers = true
+		tx.PutLayer(row)
 	}
 	box.Base.Row = row.ID.Serial
 	tx.PutReference(box.Reference())

@@ -109,6 +109,7 @@ func (c *Collector) Tasks() []task.Task {
 		{Name: "recount", Step: r.step, Notifier: r.condemned},
 		{Name: "delete again", Step: s.deleteAgain},
 		{Name: "unlink", Step: (&unlink{Collector: c, recount: r, failedAt: map[ids.Shard]uint64{}}).step},
+		{Name: "end the lingering of links", Step: (&idleLinks{Collector: c}).step},
 		{Name: "reconcile", Step: (&reconcile{Collector: c}).step},
 		{Name: "reconcile recent layers", Step: (&reconcileRecent{Collector: c}).step},
 		{Name: "look for all layers after a recovery", Step: (&recoveryScan{Collector: c}).step},

@@ -14,6 +14,21 @@ type popularity struct {
 	// These have serials, by schema.Slot.
 	used    [1 << 13]atomic.Uint64
 	popular [1 << 10]atomic.Uint64
+	// Only decisions use forks.
+	forks [1 << 11]struct{ snapshot, count uint64 }
+}
+
+// popularForks is after how many forks a snapshot counts as a template.
+const popularForks = 8
+
+// noteFork counts a sandbox that starts from a snapshot of this shard, and reports whether many have.
+func (p *popularity) noteFork(snapshot ids.Snapshot) bool {
+	forks := schema.Slot(p.forks[:], snapshot.Serial)
+	if forks.snapshot != snapshot.Serial {
+		forks.snapshot, forks.count = snapshot.Serial, 0
+	}
+	forks.count++
+	return forks.count >= popularForks
 }
 
 // note records that a layer of this shard is being pinned or given a child, and reports whether it is popular. It counts

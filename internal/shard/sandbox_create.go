@@ -172,6 +172,7 @@ func parseFoundSource(found *api.SandboxSource, isFork bool, mayRead func(namesp
 		Layer:    field(f, "layer", found.Layer, ids.ParseLayer),
 		Key:      string(found.WrappedKey),
 		Missing:  found.Missing,
+		Popular:  found.Popular,
 	}
 	return source, f.err
 }
@@ -199,6 +200,7 @@ func (s *Shard) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) 
 		return &api.SandboxSource{
 			Snapshot: source.Snapshot.String(), Layer: source.Layer.String(), WrappedKey: []byte(source.Key), Namespace: source.Namespace,
 			Missing: missing || s.reportedLost(&tx.View, source.Row),
+			Popular: id.snapshot.Serial != 0 && s.popularity.noteFork(id.snapshot),
 		}, err
 	})
 }

@@ -229,7 +229,11 @@ func (p peers) FindVacantNames(_ context.Context, req *api.FindVacantNamesReques
 }
 
 func (p peers) LookUpSource(_ context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
-	return relay(p, shardOf(req.Source), (*shard.Shard).LookUpSource, req, saying("LookUpSource %s", req.Source))
+	source, err := relay(p, shardOf(req.Source), (*shard.Shard).LookUpSource, req, saying("LookUpSource %s", req.Source))
+	if err == nil && p.n.w.chance(0.2) { // No schedule has forks enough.
+		source.Popular = true
+	}
+	return source, err
 }
 
 func (p peers) PinBase(_ context.Context, req *api.PinBaseRequest) (*api.PinResponse, error) {

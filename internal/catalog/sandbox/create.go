@@ -25,6 +25,8 @@ type Source struct {
 	Row ids.Layer
 	// Missing says that a layer of its chain is known to be missing or damaged, so that no checkpoint could be confirmed on it.
 	Missing bool
+	// Popular says that many sandboxes have started from it, so a link to it should linger.
+	Popular bool
 }
 
 // SourceOfSnapshot reads a snapshot as a Source.
@@ -130,7 +132,7 @@ func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbo
 		box.Base.From = req.From
 	}
 	if box.Base.Layer.Serial != 0 {
-		err := tx.KeepBase(&box, req.Token, answer)
+		err := tx.KeepBase(&box, req.Token, req.Source.Popular, answer)
 		if collected := err == schema.LayerCondemned || err == schema.UnknownLayer; collected && req.IsFork() {
 			return ids.Sandbox{}, errSourceMoved
 		}

@@ -53,6 +53,8 @@ const (
 	TableLost      = 'z' // dropped layer or link that may still have children or snapshots
 	TableLostNamed = '~' // serial of a dropped snapshot that may still have names
 
+	TableIdleLink = '"' // serial of a link that lingers with no reference → since when
+
 	TableSpared = '%' // serial of a layer or link that a doubt keeps from being condemned → QueueEntry
 	TableBarred = '+' // holder, and the serial of a hold or the token of a link, that must not be restored
 	TableVoid   = '*' // another shard, the serial after one of its gaps → that gap's first

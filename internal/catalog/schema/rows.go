@@ -107,6 +107,8 @@ type Layer struct {
 	Born   int64     // the horizon when it was made
 	// EarlyHold is the serial of its hold there, until that is known to be shipped.
 	EarlyHold uint64
+	// Lingers says that the link is kept for a while after its last reference, since its parent is a popular template.
+	Lingers bool
 }
 
 // Tentative reports whether this is a link whose hold the parent's shard may still lose (L1).
@@ -160,8 +162,11 @@ func (l *Layer) fields(c *codec) {
 	}
 	c.fixed(l.Token[:])
 	number(c, &l.Born)
-	if c.optional(l.Tentative()) {
+	if c.optional(l.Tentative() || l.Lingers) {
 		number(c, &l.EarlyHold)
+	}
+	if c.optional(l.Lingers) {
+		c.flags(&l.Lingers)
 	}
 }
 
