@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark/tidemark/lab/bench/worker"
 )
 
-// profileNodes saves a profile of each node's CPU over the next seconds, if the run asks for profiles.
+// profileNodes saves profiles of each node's CPU and allocations over the next seconds, if the run asks for profiles.
 func (t *target) profileNodes(ctx context.Context, seconds int) error {
 	if t.Profiles == "" {
 		return nil
@@ -23,12 +23,15 @@ func (t *target) profileNodes(ctx context.Context, seconds int) error {
 		return err
 	}
 	defer admin.CloseIdleConnections()
-	return worker.Each(ctx, len(t.nodes), len(t.nodes), func(ctx context.Context, i int) error {
-		profile, err := download(ctx, admin, fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", t.nodes[i], seconds))
+	kinds := []struct{ path, suffix string }{{"profile", "pprof"}, {"allocs", "allocs"}}
+	profiles := len(t.nodes) * len(kinds)
+	return worker.Each(ctx, profiles, profiles, func(ctx context.Context, i int) error {
+		node, kind := i/len(kinds), kinds[i%len(kinds)]
+		profile, err := download(ctx, admin, fmt.Sprintf("%s/debug/pprof/%s?seconds=%d", t.nodes[node], kind.path, seconds))
 		if err != nil {
-			return fmt.Errorf("profiling %s: %w", t.nodes[i], err)
+			return fmt.Errorf("profiling %s: %w", t.nodes[node], err)
 		}
-		return os.WriteFile(filepath.Join(t.Profiles, fmt.Sprintf("node%d.pprof", i+1)), profile, 0o644)
+		return os.WriteFile(filepath.Join(t.Profiles, fmt.Sprintf("node%d.%s", node+1, kind.suffix)), profile, 0o644)
 	})
 }
 
