@@ -374,6 +374,7 @@ type SandboxSource struct {
 	Missing       bool                   `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`    // as in Snapshot
 	Marks         []*Mark                `protobuf:"bytes,50,rep,name=marks,proto3" json:"marks,omitempty"`        // only for a pin
 	Popular       bool                   `protobuf:"varint,7,opt,name=popular,proto3" json:"popular,omitempty"`    // it is a snapshot from which many sandboxes have started, so its links should linger
+	Group         uint64                 `protobuf:"varint,8,opt,name=group,proto3" json:"group,omitempty"`        // of the shard that answers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +463,13 @@ func (x *SandboxSource) GetPopular() bool {
 		return x.Popular
 	}
 	return false
+}
+
+func (x *SandboxSource) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
 }
 
 // The second step in the repeat of an open that was recorded as a forward, as they were up to row format 12.
@@ -680,7 +688,7 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSandboxesRequestR\arequest\"F\n" +
 	"\x13LookUpSourceRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x17\n" +
-	"\afor_pin\x182 \x01(\bR\x06forPin\"\xf7\x01\n" +
+	"\afor_pin\x182 \x01(\bR\x06forPin\"\x8d\x02\n" +
 	"\rSandboxSource\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1f\n" +
@@ -690,7 +698,8 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\arefusal\x18\x05 \x01(\rR\arefusal\x12\x18\n" +
 	"\amissing\x18\x06 \x01(\bR\amissing\x12'\n" +
 	"\x05marks\x182 \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12\x18\n" +
-	"\apopular\x18\a \x01(\bR\apopular\"\xe7\x01\n" +
+	"\apopular\x18\a \x01(\bR\apopular\x12\x14\n" +
+	"\x05group\x18\b \x01(\x04R\x05group\"\xe7\x01\n" +
 	"\x0ePinBaseRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.tidemark.v1.PinRequestR\arequest\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1f\n" +

@@ -39,7 +39,9 @@ func TestTheRouteOfABatchableCallAddsNoStep(t *testing.T) {
 	if !unseen["Pin"] {
 		t.Fatalf("only these are batched: %v", unseen)
 	}
-	delete(unseen, "Pin")             // Its route only finds the shard of a new sandbox. Such a pin is never batched, since shardOf refuses it.
+	delete(unseen, "Pin")             // Its route only finds the shard of a new sandbox. A batch does the same, with forShard.
+	delete(unseen, "GetSandbox")      // Its route only finds the shard of a name. Such a call is never batched, since shardOf refuses it.
+	delete(unseen, "LookUpSource")    // Its route only shares the questions that this node asks. A batch has other nodes' questions.
 	delete(unseen, "GetName")         // Its route adds no check. It only asks the name's copies if shard 0 does not answer.
 	delete(unseen, "DeleteSnapshot")  // Its route only dates a call that it may relay. A batched call is never relayed.
 	paths, _ := filepath.Glob("*.go") // The pattern is valid.

@@ -33,6 +33,7 @@ const (
 // A batched is a call to a shard that this node leads. It is an arbiter.Request.
 type batched struct {
 	*mux.Call
+	request  proto.Message // as its shard gets it
 	router   *Router
 	admitter *admitter
 	local    *Local
@@ -41,6 +42,8 @@ type batched struct {
 	parts   shard.Call
 	awaits  wait
 	outcome ownership.Outcome
+	// hasSubmitted says that any gathering is over.
+	hasSubmitted bool
 }
 
 // starter returns the mux.Starter of this node.
@@ -52,12 +55,13 @@ func (r *Router) starter(d *admitter) mux.Starter {
 			call.Answer(&call.Hurry, b, " ", reply, err)
 			return
 		}
-		local := r.localFor(call.Request())
+		request := r.forShard(call.Request())
+		local := r.localFor(request)
 		if local == nil {
 			call.Repeat()
 			return
 		}
-		c := &batched{Call: call, router: r, admitter: d, local: local, class: classOf(call.Procedure())}
+		c := &batched{Call: call, request: request, router: r, admitter: d, local: local, class: classOf(call.Procedure())}
 		r.noteCalled()
 		inNode := d.inProgress[c.class].Add(1)
 		inShard := r.inProgress[local.ID][c.class].Add(1)
@@ -104,13 +108,13 @@ func (c *batched) begin(b *batch.Batch) {
 // prepare returns a reply at once for the calls that usually need no commit.
 func (c *batched) prepare() (reply proto.Message, err error) {
 	defer panics.Recover(c.Procedure(), &err)
-	switch req := c.Request().(type) {
+	switch req := c.request.(type) {
 	case *api.HeartbeatRequest:
 		return c.local.Heartbeat(&c.Hurry, req)
 	case *api.AnswerRollCallRequest:
 		return c.local.AnswerRollCall(&c.Hurry, req)
 	}
-	c.parts = c.local.NewCall(c.Request())
+	c.parts = c.local.NewCall(c.request)
 	if c.parts == nil {
 		return nil, errRepeat
 	}
@@ -135,6 +139,7 @@ func (c *batched) submit(b *batch.Batch) {
 		c.end(&c.Hurry, b, nil, errRepeat)
 		return
 	}
+	c.hasSubmitted = true
 	c.await(forCommit)
 	if c.Rides() {
 		c.local.Loop.SubmitUnhurried(b, c)
@@ -213,6 +218,9 @@ func (c *batched) end(ctx context.Context, b *batch.Batch, reply proto.Message, 
 	if o, waited := ctx.(*origin); waited { // Other shards may have answered too.
 		c.local.noteGroup(o)
 		route = " " + o.groups.String()
+	}
+	if asker, asks := c.parts.(shard.Asker); asks && c.hasSubmitted {
+		route = withGroup(route, asker)
 	}
 	c.admitter.observe(c.Procedure(), err, time.Since(c.Began()))
 	c.Answer(ctx, b, route, reply, err)

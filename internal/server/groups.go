@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/shard"
 )
 
 // answeringGroups collects a call's value of api.GroupHeader (G19). A call may ask several shards at once.
@@ -58,6 +59,18 @@ func (l *Local) route() string {
 		l.knownRoute.Store(known)
 	}
 	return known.route
+}
+
+// withGroup adds to a route the group that has answered its call in a batch.
+func withGroup(route string, call shard.Asker) string {
+	id, group := call.AskedGroup()
+	switch {
+	case group == 0:
+		return route
+	case route == " ":
+		return route + api.FormatGroup(uint32(id), group)
+	}
+	return route + "," + api.FormatGroup(uint32(id), group)
 }
 
 // A relayedCall is the context of a call to another node. It is a mux.Listener.

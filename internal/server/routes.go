@@ -53,6 +53,20 @@ func shardOf(request any) (uint32, error) {
 		return shardNamed("head", req.Head)
 	case *api.DeleteSnapshotRequest:
 		return shardNamed("snapshot", req.Snapshot)
+	case *api.OpenNewSandboxRequest:
+		return req.Shard, nil
+	case *api.LookUpSourceRequest:
+		return shardNamed("source", req.Source)
+	case *api.ConfirmSandboxRequest:
+		return shardNamed("sandbox", req.Sandbox)
+	case *api.CloseSandboxRequest:
+		return shardNamed("sandbox", req.Sandbox)
+	case *api.DeleteSandboxRequest:
+		return shardNamed("sandbox", req.Sandbox)
+	case *api.GetSandboxRequest:
+		if id, err := ids.ParseSandbox(req.Sandbox); err == nil { // A name goes to its anchor.
+			return uint32(id.Shard), nil
+		}
 	case *api.PinForLinkRequest:
 		return shardNamed("layer", req.Layer)
 	case *api.ReleaseLinkRequest:

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
@@ -48,9 +50,22 @@ func (c calls) openNew(ctx context.Context, req *api.PinRequest) (*api.PinRespon
 	return c.OpenNewSandbox(ctx, &api.OpenNewSandboxRequest{Shard: anchor, Request: req, Anchors: anchors})
 }
 
+// forShard returns a request as its shard gets it, if that takes no question to another node.
+func (r *Router) forShard(request proto.Message) proto.Message {
+	pin, _ := request.(*api.PinRequest)
+	if pin.GetNewSandbox() == nil || r.anchors.Load() == 0 {
+		return request
+	}
+	anchor, anchors, err := r.anchorOf(context.Background(), "new_sandbox.name", pin.GetNewSandbox().Name)
+	if err != nil {
+		return request
+	}
+	return &api.OpenNewSandboxRequest{Shard: anchor, Request: pin, Anchors: anchors}
+}
+
 func (c calls) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
-	if id, notAnID := ids.ParseSandbox(req.Sandbox); notAnID == nil {
-		return via((*Local).GetSandbox, (*peer).GetSandbox).on(ctx, c, uint32(id.Shard), req)
+	if _, notAnID := ids.ParseSandbox(req.Sandbox); notAnID == nil {
+		return via((*Local).GetSandbox, (*peer).GetSandbox).routed(ctx, c, req)
 	}
 	anchor, _, err := c.anchorOf(ctx, "sandbox", req.Sandbox)
 	if err != nil {
@@ -89,11 +104,11 @@ func (c calls) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsRequ
 }
 
 func (c calls) ConfirmSandbox(ctx context.Context, req *api.ConfirmSandboxRequest) (*api.ConfirmSandboxResponse, error) {
-	return via((*Local).ConfirmSandbox, (*peer).ConfirmSandbox).byID(ctx, c, "sandbox", req.Sandbox, req)
+	return via((*Local).ConfirmSandbox, (*peer).ConfirmSandbox).routed(ctx, c, req)
 }
 
 func (c calls) CloseSandbox(ctx context.Context, req *api.CloseSandboxRequest) (*api.CloseSandboxResponse, error) {
-	return via((*Local).CloseSandbox, (*peer).CloseSandbox).byID(ctx, c, "sandbox", req.Sandbox, req)
+	return via((*Local).CloseSandbox, (*peer).CloseSandbox).routed(ctx, c, req)
 }
 
 func (c calls) RollBackSandbox(ctx context.Context, req *api.RollBackSandboxRequest) (*api.SandboxResponse, error) {
@@ -105,7 +120,7 @@ func (c calls) SetSandboxExpiry(ctx context.Context, req *api.SetSandboxExpiryRe
 }
 
 func (c calls) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) (*api.SandboxResponse, error) {
-	return via((*Local).DeleteSandbox, (*peer).DeleteSandbox).byID(ctx, c, "sandbox", req.Sandbox, req)
+	return via((*Local).DeleteSandbox, (*peer).DeleteSandbox).routed(ctx, c, req)
 }
 
 func (c calls) UndeleteSandbox(ctx context.Context, req *api.UndeleteSandboxRequest) (*api.SandboxResponse, error) {
@@ -123,7 +138,7 @@ func (c calls) PlaceSandbox(ctx context.Context, req *api.PlaceSandboxRequest) (
 }
 
 func (c calls) OpenNewSandbox(ctx context.Context, req *api.OpenNewSandboxRequest) (*api.PinResponse, error) {
-	return via((*Local).OpenNewSandbox, (*peer).OpenNewSandbox).on(ctx, c, req.Shard, req)
+	return via((*Local).OpenNewSandbox, (*peer).OpenNewSandbox).routed(ctx, c, req)
 }
 
 func (c calls) FindSandbox(ctx context.Context, req *api.FindSandboxRequest) (*api.SandboxResponse, error) {
@@ -145,7 +160,7 @@ type sourceQuestion struct {
 
 func (c calls) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
 	ask := func(ctx context.Context) (*api.SandboxSource, error) {
-		return via((*Local).LookUpSource, (*peer).LookUpSource).byID(ctx, c, "source", req.Source, req)
+		return via((*Local).LookUpSource, (*peer).LookUpSource).routed(ctx, c, req)
 	}
 	if c.inbound {
 		return ask(ctx)

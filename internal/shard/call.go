@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A Call is one of the busiest calls, cut into the parts between its usual waits. The shard's
@@ -36,6 +37,12 @@ type Gatherer interface {
 	StartGather(b *batch.Batch, next batch.Step) bool
 }
 
+// An Asker is a Gatherer whose reply may rest on an answer that StartGather has got, and that no context of the call has seen.
+type Asker interface {
+	// AskedGroup returns the group that gave that answer, which the reply must name too (G19), or 0. Call it only after Decide.
+	AskedGroup() (ids.Shard, uint64)
+}
+
 // NewCall returns the Call for a request, or nil if only the blocking method can answer it.
 func (s *Shard) NewCall(request proto.Message) Call {
 	switch req := request.(type) {
@@ -44,6 +51,20 @@ func (s *Shard) NewCall(request proto.Message) Call {
 			return &openCall{s: s, req: req}
 		}
 		return &pinCall{s: s, req: req}
+	case *api.OpenNewSandboxRequest:
+		return &openNewCall{s: s, req: req.GetRequest(), anchors: req.Anchors}
+	case *api.LookUpSourceRequest:
+		if !req.ForPin {
+			return s.newSourceCall(req)
+		}
+	case *api.ConfirmSandboxRequest:
+		return s.newConfirmCall(req)
+	case *api.CloseSandboxRequest:
+		return s.newCloseCall(req)
+	case *api.GetSandboxRequest:
+		return s.newGetSandboxCall(req)
+	case *api.DeleteSandboxRequest:
+		return s.newDeleteSandboxCall(req)
 	case *api.GetNameRequest:
 		return &getNameCall{s: s, name: req.Name}
 	case *api.ReleaseRequest:
@@ -65,6 +86,39 @@ func (s *Shard) NewCall(request proto.Message) Call {
 	}
 	return nil
 }
+
+// A plainCall is a Call that takes nothing, and whose decision makes its reply.
+type plainCall struct {
+	s       *Shard
+	invalid error
+	decide  func(*catalog.Tx) (proto.Message, error)
+	// finish may be nil. It completes the reply, once that may leave the shard.
+	finish func(proto.Message)
+	reply  proto.Message
+}
+
+func (s *Shard) plainCall(invalid error, decide func(*catalog.Tx) (proto.Message, error)) *plainCall {
+	return &plainCall{s: s, invalid: invalid, decide: decide}
+}
+
+func (c *plainCall) Prepare(context.Context) error { return c.invalid }
+
+func (c *plainCall) Decide(tx *catalog.Tx) (err error) {
+	c.reply, err = c.decide(tx)
+	return err
+}
+
+func (c *plainCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
+	if err := c.s.finishLinking(ctx, firm, c.Decide, decided); err != nil { // It may need room in a quota.
+		return nil, err
+	}
+	if c.finish != nil {
+		c.finish(c.reply)
+	}
+	return c.reply, nil
+}
+
+func (c *plainCall) End() {}
 
 // Run makes a call, and waits wherever it must.
 func (s *Shard) Run(ctx context.Context, call Call) (proto.Message, error) {

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
@@ -50,20 +52,32 @@ type sandboxChange interface {
 	GetCaller() *api.Caller
 }
 
+type sandboxRule = func(*catalog.Tx, sandbox.Change) (schema.Sandbox, error)
+
 // changeSandbox completes a form with the fields that all changes have, and decides the change.
-func (s *Shard) changeSandbox(ctx context.Context, f *form, req sandboxChange,
-	rule func(*catalog.Tx, sandbox.Change) (schema.Sandbox, error),
-) (*api.SandboxResponse, error) {
+func (s *Shard) changeSandbox(ctx context.Context, f *form, req sandboxChange, rule sandboxRule) (*api.SandboxResponse, error) {
+	return run[*api.SandboxResponse](ctx, s, s.newChangeCall(f, req, rule))
+}
+
+func (s *Shard) newChangeCall(f *form, req sandboxChange, rule sandboxRule) Call {
 	change := sandbox.Change{Sandbox: field(f, "sandbox", req.GetSandbox(), ids.ParseSandbox), Access: writeAccess(req.GetCaller())}
 	change.Request = f.fingerprint(req.GetToken())
-	if f.err != nil {
-		return nil, f.err
-	}
-	return s.sandboxResponse(decideWithinQuota(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
-		tx.Actor = actorOf(req.GetCaller())
+	actor := actorOf(req.GetCaller())
+	return s.sandboxCall(f.err, func(tx *catalog.Tx) (*api.Sandbox, error) {
+		tx.Actor = actor
 		box, err := rule(tx, change)
 		return sandboxReply(&tx.View, box), err
-	}))
+	})
+}
+
+// sandboxCall returns a call whose decision shows a sandbox.
+func (s *Shard) sandboxCall(invalid error, show func(*catalog.Tx) (*api.Sandbox, error)) Call {
+	call := s.plainCall(invalid, func(tx *catalog.Tx) (proto.Message, error) {
+		box, err := show(tx)
+		return &api.SandboxResponse{Sandbox: box}, err
+	})
+	call.finish = func(reply proto.Message) { s.withWriterHost(reply.(*api.SandboxResponse).Sandbox) }
+	return call
 }
 
 // RollBackSandbox makes an earlier checkpoint's layers the head.
@@ -105,6 +119,10 @@ func (s *Shard) SetSandboxExpiry(ctx context.Context, req *api.SetSandboxExpiryR
 
 // DeleteSandbox deletes a sandbox, or puts it in the trash.
 func (s *Shard) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) (*api.SandboxResponse, error) {
+	return run[*api.SandboxResponse](ctx, s, s.newDeleteSandboxCall(req))
+}
+
+func (s *Shard) newDeleteSandboxCall(req *api.DeleteSandboxRequest) Call {
 	f := newForm("delete sandbox")
 	expected := sandbox.Expected{Generation: f.number(req.ExpectedGeneration), Sequence: f.number(req.ExpectedSequence)}
 	stay := f.stay(&api.DeleteSnapshotRequest{TrashForMs: req.TrashForMs, TrashMode: req.TrashMode})
@@ -113,7 +131,7 @@ func (s *Shard) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest
 	if req.Undeletions != 0 { // Stored fingerprints lack it.
 		f.number(req.Undeletions)
 	}
-	return s.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
+	return s.newChangeCall(f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
 		tx.Stay = stay
 		return sandbox.Delete(tx, change, expected, req.Undeletions, req.TrashMode == api.TrashMode_TRASH_MODE_PURGE)
 	})
@@ -130,19 +148,20 @@ func (s *Shard) UndeleteSandbox(ctx context.Context, req *api.UndeleteSandboxReq
 
 // GetSandbox reads a sandbox by its ID.
 func (s *Shard) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
+	return run[*api.SandboxResponse](ctx, s, s.newGetSandboxCall(req))
+}
+
+func (s *Shard) newGetSandboxCall(req *api.GetSandboxRequest) Call {
 	f := newForm("get")
 	id := field(f, "sandbox", req.Sandbox, ids.ParseSandbox)
-	if f.err != nil {
-		return nil, f.err
-	}
-	return s.sandboxResponse(decide(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
+	return s.sandboxCall(f.err, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		box, err := sandbox.Get(&tx.View, id, readAccess(req.Caller))
 		if req.OrGone && errors.Is(err, schema.UnknownSandbox) && tx.WasIssued(tx.State, id.Serial) {
 			tx.RestsOnItself() // Its caller may discard writes, so the deletion must be one that no recovery undoes.
 			return &api.Sandbox{Id: id.String(), Deleted: true}, nil
 		}
 		return showSandbox(tx, box, err)
-	}))
+	})
 }
 
 // showSandbox answers a read, which waits for the bucket only if the sandbox itself has just changed (S3).

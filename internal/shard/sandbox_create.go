@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
@@ -147,11 +149,20 @@ func parseSource(id string) (sourceID, error) {
 
 // askForSource reads a creation's source from its shard. One that the caller may not read counts as unknown.
 func (s *Shard) askForSource(ctx context.Context, id string, isFork bool, mayRead func(namespace string) bool) (sandbox.Source, error) {
-	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpSource, &api.LookUpSourceRequest{Source: id})
-	if err != nil && api.ReasonOf(err) != api.NotFound {
-		return sandbox.Source{}, fmt.Errorf("reading the source: %v", err)
+	found, err := lookUpSource(ctx, s.Peers, id)
+	if err != nil {
+		return sandbox.Source{}, err
 	}
 	return parseFoundSource(found, isFork, mayRead)
+}
+
+// lookUpSource returns nil if the source's shard does not exist.
+func lookUpSource(ctx context.Context, peers api.PeerServiceClient, id string) (*api.SandboxSource, error) {
+	found, err := lookUp(ctx, neededLookUpTimeout, peers.LookUpSource, &api.LookUpSourceRequest{Source: id})
+	if err != nil && api.ReasonOf(err) != api.NotFound {
+		return nil, fmt.Errorf("reading the source: %v", err)
+	}
+	return found, nil
 }
 
 // parseFoundSource takes the reply of LookUpSource, or nil if the source's shard does not exist.
@@ -179,19 +190,22 @@ func parseFoundSource(found *api.SandboxSource, isFork bool, mayRead func(namesp
 
 // LookUpSource tells another shard what a new sandbox starts from.
 func (s *Shard) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
+	if !req.ForPin {
+		return run[*api.SandboxSource](ctx, s, s.newSourceCall(req))
+	}
 	f := newForm("source")
 	id := field(f, "source", req.Source, parseSource)
 	if f.err != nil {
 		return nil, f.err
 	}
-	if req.ForPin {
-		return s.lend(ctx, id.snapshot)
-	}
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.SandboxSource, error) {
-		source, err := sandbox.SourceOfSnapshot(&tx.View, id.snapshot)
-		if id.sandbox.Serial != 0 {
-			source, err = sandbox.SourceOfFork(&tx.View, id.sandbox)
-		}
+	return s.lend(ctx, id.snapshot)
+}
+
+func (s *Shard) newSourceCall(req *api.LookUpSourceRequest) Call {
+	f := newForm("source")
+	id := field(f, "source", req.Source, parseSource)
+	call := s.plainCall(f.err, func(tx *catalog.Tx) (proto.Message, error) {
+		source, err := id.read(&tx.View)
 		if refusal, refused := errors.AsType[schema.Refusal](err); refused {
 			return &api.SandboxSource{Namespace: source.Namespace, Refusal: uint32(refusal)}, nil
 		}
@@ -203,6 +217,17 @@ func (s *Shard) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) 
 			Popular: id.snapshot.Serial != 0 && s.popularity.noteFork(id.snapshot),
 		}, err
 	})
+	call.finish = func(reply proto.Message) { reply.(*api.SandboxSource).Group = s.Owner.Group() }
+	return call
+}
+
+func (id sourceID) shard() ids.Shard { return max(id.sandbox.Shard, id.snapshot.Shard) }
+
+func (id sourceID) read(v *schema.View) (sandbox.Source, error) {
+	if id.sandbox.Serial != 0 {
+		return sandbox.SourceOfFork(v, id.sandbox)
+	}
+	return sandbox.SourceOfSnapshot(v, id.snapshot)
 }
 
 // restOnSource lets the answer leave once the bucket has the rows that it shows, as those of GetSandbox and GetSnapshot do (W2).

@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
+	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -12,55 +16,127 @@ import (
 
 // OpenNewSandbox creates a sandbox and opens it, on this shard or on the one that the catalog has chosen.
 func (s *Shard) OpenNewSandbox(ctx context.Context, placed *api.OpenNewSandboxRequest) (*api.PinResponse, error) {
-	req := placed.GetRequest()
-	opened, err := s.decideOpenNew(ctx, req, placed.Anchors)
+	return run[*api.PinResponse](ctx, s, s.NewCall(placed))
+}
+
+type openNewCall struct {
+	s       *Shard
+	req     *api.PinRequest
+	anchors uint32
+
+	creation  sandbox.Creation
+	source    sourceID
+	mayRead   func(namespace string) bool
+	earlyHold bool
+	turn      turns
+	decided   func() // from limitHolds
+	opened    sandbox.Opened
+	// sourceGroup is set only by StartGather.
+	sourceGroup uint64
+}
+
+func (c *openNewCall) Prepare(ctx context.Context) (err error) {
+	s, req := c.s, c.req
+	c.creation, c.source, err = s.parseOpenNew(req, c.anchors)
+	if err != nil {
+		return err
+	}
+	if err := s.checkNumber(ctx, c.creation.Holder); err != nil {
+		return err
+	}
+	permit, mayRead, denied := s.Grants.OpenNewSandbox(req, c.creation.Name.Namespace)
+	c.mayRead = mayRead
+	c.earlyHold = s.mayHoldEarly(req)
+	applyPermit(&c.creation.Request, permit, denied)
+	c.turn, err = s.Admission.admit(ctx, req.Caller, permit, denied)
+	if err != nil {
+		return err
+	}
+	c.decided = s.limitHolds(ctx, req.Caller, &c.creation.Request)
+	return nil
+}
+
+// Gather reads the source. A failure only denies the request, since a retry gets its first answer, whatever has become of the source (I8).
+func (c *openNewCall) Gather(ctx context.Context) error {
+	if c.creation.Denied == nil {
+		c.takeSource(lookUpSource(ctx, c.s.Peers, c.req.GetNewSandbox().Source))
+	}
+	return nil
+}
+
+func (c *openNewCall) StartGather(_ *batch.Batch, next batch.Step) bool {
+	if c.creation.Denied != nil {
+		return false
+	}
+	go func() {
+		var b batch.Batch
+		next.Continue(&b, c.gatherApart())
+		b.End()
+	}()
+	return true
+}
+
+// gatherApart is Gather for a call that has no context.
+func (c *openNewCall) gatherApart() (err error) {
+	defer panics.Recover("reading a source", &err)
+	found, failure := lookUpSource(context.Background(), c.s.Peers, c.req.GetNewSandbox().Source)
+	c.takeSource(found, failure)
+	c.sourceGroup = found.GetGroup()
+	return nil
+}
+
+// AskedGroup implements Asker.
+func (c *openNewCall) AskedGroup() (ids.Shard, uint64) { return c.source.shard(), c.sourceGroup }
+
+func (c *openNewCall) takeSource(found *api.SandboxSource, err error) {
+	c.creation.Denied = err
+	if err == nil {
+		c.creation.Source, c.creation.Denied = parseFoundSource(found, c.creation.IsFork(), c.mayRead)
+	}
+	noteGoneSource(&c.creation, c.source)
+}
+
+func (c *openNewCall) Decide(tx *catalog.Tx) error { return c.s.beginLinking(tx, c.decide) }
+
+func (c *openNewCall) decide(tx *catalog.Tx) (err error) {
+	c.opened, err = sandbox.OpenNew(tx, c.creation, c.earlyHold, tx.LinkAnswer)
+	return err
+}
+
+func (c *openNewCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
+	linksFor := firm
+	if c.earlyHold {
+		linksFor = c.creation.Caller
+	}
+	err := c.s.finishLinking(ctx, linksFor, c.decide, decided)
 	if to, elsewhere := errors.AsType[sandbox.Elsewhere](err); elsewhere {
-		return s.Peers.OpenNewSandbox(ctx, &api.OpenNewSandboxRequest{Shard: uint32(to.Shard), Request: req, Anchors: placed.Anchors})
+		if batch.WouldWait(ctx) {
+			return nil, ctx.Err()
+		}
+		c.turn.end() // the request takes a new turn on the other shard
+		return c.s.Peers.OpenNewSandbox(ctx, &api.OpenNewSandboxRequest{Shard: uint32(to.Shard), Request: c.req, Anchors: c.anchors})
 	}
 	if err != nil {
 		return nil, err
 	}
-	reply, err := s.pinReply(ctx, req, opened.Hold, nil)
+	reply, err := c.s.pinReply(ctx, c.req, c.opened.Hold, nil)
 	if err != nil {
 		return nil, err
 	}
-	if opened.EarlyLink != nil {
-		awaitLink(reply.Hold, opened.Hold.Linked, opened.EarlyLink)
+	if c.opened.EarlyLink != nil {
+		awaitLink(reply.Hold, c.opened.Hold.Linked, c.opened.EarlyLink)
 		return reply, nil
 	}
-	reply.Opened = s.openedReply(req, opened)
-	reply.Opened.Anchors = placed.Anchors
+	reply.Opened = c.s.openedReply(c.req, c.opened)
+	reply.Opened.Anchors = c.anchors
 	return reply, nil
 }
 
-func (s *Shard) decideOpenNew(ctx context.Context, req *api.PinRequest, anchors uint32) (none sandbox.Opened, _ error) {
-	creation, source, err := s.parseOpenNew(req, anchors)
-	if err != nil {
-		return none, err
+func (c *openNewCall) End() {
+	if c.decided != nil {
+		c.decided()
 	}
-	if err := s.checkNumber(ctx, creation.Holder); err != nil {
-		return none, err
-	}
-	permit, mayRead, denied := s.Grants.OpenNewSandbox(req, creation.Name.Namespace)
-	applyPermit(&creation.Request, permit, denied)
-	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied)
-	if err != nil {
-		return none, err
-	}
-	defer turn.end()
-	decided := s.limitHolds(ctx, req.Caller, &creation.Request)
-	defer decided()
-	if creation.Denied == nil { // A retry gets its first answer, whatever has become of the source (I8).
-		creation.Source, creation.Denied = s.askForSource(ctx, req.GetNewSandbox().Source, creation.IsFork(), mayRead)
-		noteGoneSource(&creation, source)
-	}
-	earlyHold, linksFor := s.mayHoldEarly(req), firm
-	if earlyHold {
-		linksFor = creation.Caller
-	}
-	return linking(ctx, s, linksFor, func(tx *catalog.Tx) (sandbox.Opened, error) {
-		return sandbox.OpenNew(tx, creation, earlyHold, tx.LinkAnswer)
-	})
+	c.turn.end()
 }
 
 func (s *Shard) parseOpenNew(req *api.PinRequest, anchors uint32) (creation sandbox.Creation, source sourceID, err error) {

@@ -3,6 +3,8 @@ package shard
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
@@ -49,28 +51,32 @@ func (s *Shard) openedReply(req *api.PinRequest, opened sandbox.Opened) *api.Ope
 
 // ConfirmSandbox says whether a writer still has its place.
 func (s *Shard) ConfirmSandbox(ctx context.Context, req *api.ConfirmSandboxRequest) (*api.ConfirmSandboxResponse, error) {
-	place, err := parsePlace(req)
-	if err != nil {
-		return nil, err
-	}
-	return decide(ctx, s, early(func(tx *catalog.Tx) (*api.ConfirmSandboxResponse, error) {
+	return run[*api.ConfirmSandboxResponse](ctx, s, s.newConfirmCall(req))
+}
+
+func (s *Shard) newConfirmCall(req *api.ConfirmSandboxRequest) Call {
+	place, invalid := parsePlace(req)
+	return s.plainCall(invalid, func(tx *catalog.Tx) (proto.Message, error) {
+		tx.AllowEarly()
 		return &api.ConfirmSandboxResponse{}, sandbox.Confirm(tx, place)
-	}))
+	})
 }
 
 // CloseSandbox frees a writer's place.
 func (s *Shard) CloseSandbox(ctx context.Context, req *api.CloseSandboxRequest) (*api.CloseSandboxResponse, error) {
-	place, err := parsePlace(req)
-	if err != nil {
-		return nil, err
-	}
-	err = s.do(ctx, func(tx *catalog.Tx) {
+	return run[*api.CloseSandboxResponse](ctx, s, s.newCloseCall(req))
+}
+
+func (s *Shard) newCloseCall(req *api.CloseSandboxRequest) Call {
+	place, invalid := parsePlace(req)
+	call := s.plainCall(invalid, func(tx *catalog.Tx) (proto.Message, error) {
 		tx.StandsInOutage = true
 		sandbox.Close(tx, place)
 		sandbox.RestOnClose(tx, place)
+		return &api.CloseSandboxResponse{}, nil
 	})
-	if err != nil || len(req.Ticket) == 0 {
-		return &api.CloseSandboxResponse{}, err
+	if len(req.Ticket) > 0 {
+		call.finish = func(reply proto.Message) { reply.(*api.CloseSandboxResponse).Settlement = s.settlement(0) }
 	}
-	return &api.CloseSandboxResponse{Settlement: s.settlement(0)}, nil
+	return call
 }
