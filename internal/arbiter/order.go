@@ -171,7 +171,7 @@ func (o *Order) uptime() time.Duration { return o.settings.Clock.Monotonic() - o
 func (o *Order) Open() (decisions, writes int) { return len(o.open.answers), o.rows.Writes() }
 
 // These spare most batches from growing.
-const usualStateBytes, usualWriteBytes = 512, 40
+const usualStateBytes, usualWriteBytes = 512, 96
 
 // Cut starts to commit the open group. Later decisions go into the next one.
 func (o *Order) Cut() *Group {

@@ -79,7 +79,7 @@ func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
 			}
 			return tx.holdWhole(req.Request, req.Layer, 0)
 		}
-		snapshot, err := tx.Snapshot(req.Snapshot)
+		snapshot, err := tx.BriefSnapshot(req.Snapshot)
 		if err != nil {
 			return schema.TokenRecord{}, err
 		}
@@ -106,7 +106,7 @@ func (tx *Tx) pinOnce(req Request, pin func() (schema.TokenRecord, error)) (sche
 // stampUnder returns the stamp of the snapshot or layer that a hold has pinned.
 func (tx *Tx) stampUnder(h schema.Hold) uint64 {
 	if h.Snapshot != 0 {
-		snapshot, _ := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: h.Snapshot}) // A tombstone has a stamp too.
+		snapshot, _ := tx.BriefSnapshot(ids.Snapshot{Shard: tx.Shard, Serial: h.Snapshot}) // A tombstone has a stamp too.
 		return snapshot.Stamp
 	}
 	layer, _ := tx.LayerOrLink(h.Layer.Serial)
@@ -187,7 +187,7 @@ func (tx *Tx) Release(id ids.Hold) {
 // ReleaseHold ends any hold, and proposes its layer for deletion. The reason and the time since
 // which the layer counts as garbage are only for reports.
 func (tx *Tx) ReleaseHold(id ids.Hold, why schema.Reason, since int64) {
-	h, found := tx.Hold(id)
+	h, found := tx.BriefHold(id)
 	if !found {
 		return
 	}

@@ -241,7 +241,7 @@ func lives(v *schema.View, rec schema.TokenRecord) bool {
 	case schema.OutcomeHeld:
 		return v.HasHold(ids.Hold{Holder: rec.Holder, Serial: rec.Serial})
 	case schema.OutcomePublished:
-		_, gone := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: rec.Serial})
+		_, gone := v.BriefSnapshot(ids.Snapshot{Shard: v.Shard, Serial: rec.Serial})
 		return gone == nil || v.Has(schema.TrashKey(rec.Serial))
 	}
 	return false

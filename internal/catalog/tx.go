@@ -10,7 +10,12 @@ type Tx struct {
 	Stay Stay
 	// LinkAnswer is the answer to the NeedLink that an earlier run of this decision has returned, if any.
 	LinkAnswer LinkAnswer
+
+	buffer []byte // for rows
 }
+
+// rowBuffer has room for the link to a chain of the greatest depth.
+const rowBuffer = 4 << 10
 
 // NewTx starts a decision.
 func NewTx(rows schema.Rows, state *schema.State, env schema.Env) *Tx {
@@ -19,5 +24,10 @@ func NewTx(rows schema.Rows, state *schema.State, env schema.Env) *Tx {
 
 // Reset starts another decision in the same memory. Nothing may still be using the last one.
 func (tx *Tx) Reset(rows schema.Rows, state *schema.State, env schema.Env) {
-	*tx = Tx{Tx: schema.NewTx(rows, state, env)}
+	buffer := tx.buffer
+	if buffer == nil {
+		buffer = make([]byte, rowBuffer)
+	}
+	*tx = Tx{Tx: schema.NewTx(rows, state, env), buffer: buffer}
+	tx.UseBuffer(buffer)
 }

@@ -183,6 +183,11 @@ func parse(s string, kind byte, name string, size int) (Shard, [longBody + 2]byt
 	return shard, raw, nil
 }
 
-func malformed(s, name string) error {
-	return fmt.Errorf("%.64q is not a %s ID; pass it exactly as Tidemark returned it", s, name)
+func malformed(s, name string) error { return malformedID{s, name} }
+
+// A malformedID is formatted only when it is shown, since callers often try one kind of ID after another.
+type malformedID struct{ text, kind string }
+
+func (m malformedID) Error() string {
+	return fmt.Sprintf("%.64q is not a %s ID; pass it exactly as Tidemark returned it", m.text, m.kind)
 }

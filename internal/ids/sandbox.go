@@ -3,7 +3,6 @@ package ids
 import (
 	"crypto/sha256"
 	"fmt"
-	"regexp"
 	"strings"
 )
 
@@ -28,18 +27,27 @@ type SandboxName struct {
 
 func (n SandboxName) String() string { return n.Namespace + "/" + n.Own }
 
-var sandboxNameForm = regexp.MustCompile(`^([^\x00]+)/(\w[\w.-]*)$`)
+func isWordChar(c rune) bool {
+	return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || c == '_'
+}
+
+func isOwnName(s string) bool {
+	isOther := func(c rune) bool { return !isWordChar(c) && c != '.' && c != '-' }
+	return s != "" && isWordChar(rune(s[0])) && !strings.ContainsFunc(s, isOther)
+}
 
 // IsSandboxName tells a sandbox's name from an ID, which has no slash.
 func IsSandboxName(s string) bool { return strings.Contains(s, "/") }
 
 // ParseSandboxName splits a sandbox's name at its last slash.
 func ParseSandboxName(s string) (SandboxName, error) {
-	parts := sandboxNameForm.FindStringSubmatch(s)
-	if parts == nil || max(len(parts[1]), len(parts[2])) > maxName {
+	slash := strings.LastIndexByte(s, '/')
+	name := SandboxName{Namespace: s[:max(slash, 0)], Own: s[slash+1:]}
+	isNamespace := name.Namespace != "" && !strings.ContainsRune(name.Namespace, 0)
+	if !isNamespace || !isOwnName(name.Own) || max(len(name.Namespace), len(name.Own)) > maxName {
 		return SandboxName{}, fmt.Errorf(`%.64q is not like "acme/box"; give a namespace, a slash, and up to %d letters, digits and "_.-"`, s, maxName)
 	}
-	return SandboxName{Namespace: parts[1], Own: parts[2]}, nil
+	return name, nil
 }
 
 // Anchor returns the shard that a name belongs to among so many. It is the jump hash of Lamping and Veach:

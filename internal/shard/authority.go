@@ -128,7 +128,7 @@ func (l lookUps) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api
 		return lookUp(ctx, l.limit, l.Peers.LookUpAge, req)
 	}
 	view := l.committed(ctx)
-	snapshot, err := view.Snapshot(id)
+	snapshot, err := view.BriefSnapshot(id)
 	if view.Err() != nil {
 		return nil, view.Err()
 	}

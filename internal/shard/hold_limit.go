@@ -62,7 +62,8 @@ func (s *Shard) limitHolds(ctx context.Context, caller *api.Caller, req *catalog
 	}
 	size := holdOverhead + len(req.Terms)
 	// A count can take many milliseconds, so a batch neither makes one nor waits for one.
-	if limit.tallyOf(name).counting.Load() && batch.WouldWait(ctx) {
+	tally := limit.tallyOf(name)
+	if tally.counting.Load() && batch.WouldWait(ctx) {
 		return func() {}
 	}
 	count := func(holder uint32) (int, error) {
@@ -76,7 +77,7 @@ func (s *Shard) limitHolds(ctx context.Context, caller *api.Caller, req *catalog
 	if req.Denied != nil {
 		return func() {}
 	}
-	return func() { limit.decided(name, size) }
+	return func() { tally.decided(size) }
 }
 
 // holdersOf returns the holders of a machine, as far as this node has heard of them.
@@ -137,8 +138,7 @@ func (l *holdLimit) admit(caller string, holder uint32, size int, count func(hol
 }
 
 // decided notes that a request which admit has let in has ended.
-func (l *holdLimit) decided(caller string, size int) {
-	t := l.tallyOf(caller)
+func (t *holdTally) decided(size int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.undecided -= size

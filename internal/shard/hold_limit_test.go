@@ -25,7 +25,7 @@ func TestOnlyLiveHoldsCountTowardsTheLimit(t *testing.T) {
 			if err := limit.admit("honest", 1, 1, count); err != nil {
 				t.Fatalf("a caller that releases its holds got %v", err)
 			}
-			limit.decided("honest", 1)
+			limit.tallyOf("honest").decided(1)
 		}
 		if counts > 10 {
 			t.Errorf("its holds were counted %d times", counts)
@@ -39,7 +39,7 @@ func TestOnlyLiveHoldsCountTowardsTheLimit(t *testing.T) {
 			if err == nil {
 				live[holder]++
 				granted++
-				limit.decided("thief", 1)
+				limit.tallyOf("thief").decided(1)
 			} else if api.ReasonOf(err) != api.Overloaded {
 				t.Fatal(err)
 			}

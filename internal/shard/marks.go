@@ -47,7 +47,7 @@ func (s *Shard) pinnedMarks(ctx context.Context, hold schema.Hold) ([]*api.Mark,
 		return nil, nil
 	}
 	view := s.committed(ctx)
-	snapshot, err := view.Snapshot(ids.Snapshot{Shard: s.ID, Serial: hold.Snapshot})
+	snapshot, err := view.BriefSnapshot(ids.Snapshot{Shard: s.ID, Serial: hold.Snapshot})
 	if err == schema.UnknownSnapshot {
 		return nil, view.Err()
 	}

@@ -239,6 +239,6 @@ func restOnSource(tx *catalog.Tx, id sourceID, source sandbox.Source) {
 		tx.RestsOn(box.Stamp) // That covers its head, and the link to its base.
 		return
 	}
-	snapshot, _ := tx.Snapshot(source.Snapshot)
+	snapshot, _ := tx.BriefSnapshot(source.Snapshot)
 	tx.RestsOn(snapshot.Stamp)
 }

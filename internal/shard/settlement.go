@@ -98,11 +98,21 @@ func (s *Shard) signReceipt(r schema.Receipt) ([]byte, error) {
 
 // settlement says whether the bucket has the decision with this stamp.
 func (s *Shard) settlement(stamp uint64) *api.Settlement {
-	progress := &api.Progress{Shard: uint32(s.ID), Group: s.Owner.Group(), ShippedBelow: s.Owner.ShippedBelow()}
+	var whole struct { // Every grant and release has one, so it takes one allocation.
+		settlement api.Settlement
+		list       [1]*api.Progress
+		progress   api.Progress
+	}
+	progress := &whole.progress
+	progress.Shard = uint32(s.ID)
+	progress.Group = s.Owner.Group()
+	progress.ShippedBelow = s.Owner.ShippedBelow()
 	if stamp >= progress.ShippedBelow {
 		progress.Awaits = stamp
 	}
-	return &api.Settlement{Progress: []*api.Progress{progress}}
+	whole.list[0] = progress
+	whole.settlement.Progress = whole.list[:]
+	return &whole.settlement
 }
 
 // settle gives a reply's hold its settlement, if the request has a ticket. It returns the hold's receipt, if it needs one.

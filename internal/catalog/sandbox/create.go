@@ -31,7 +31,7 @@ type Source struct {
 
 // SourceOfSnapshot reads a snapshot as a Source.
 func SourceOfSnapshot(v *schema.View, id ids.Snapshot) (Source, error) {
-	s, err := v.Snapshot(id)
+	s, err := v.BriefSnapshot(id)
 	return Source{Snapshot: id, Layer: s.Head, Row: s.Head, Key: s.Key, Namespace: s.Namespace}, err
 }
 

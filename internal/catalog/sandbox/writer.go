@@ -210,7 +210,7 @@ func dateOfHead(v *schema.View, box schema.Sandbox) int64 {
 	if box.Sequence == 0 {
 		return 0
 	}
-	head, _ := v.Snapshot(box.Head)
+	head, _ := v.BriefSnapshot(box.Head)
 	return head.Created
 }
 

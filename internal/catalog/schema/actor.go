@@ -35,9 +35,12 @@ func (a *actorWithHolder) fields(c *codec, text *string) {
 		c.text(&a.after)
 		return
 	}
-	before := c.take(c.uvarint()) // Every pin reads a snapshot, so the pieces get no strings of their own.
+	before := c.take(c.uvarint())
 	a.holderFields(c)
-	*text = string(before) + a.holder.String() + string(c.take(c.uvarint()))
+	after := c.take(c.uvarint())
+	if !c.skipsTexts {
+		*text = string(before) + a.holder.String() + string(after)
+	}
 }
 
 func (a *actorWithHolder) holderFields(c *codec) {

@@ -19,11 +19,16 @@ type codec struct {
 	data    []byte
 	reading bool
 	damaged bool
+	// skipsTexts makes reading leave out the texts that only a few readers need. Such a row must never be stored.
+	skipsTexts bool
 }
 
 // Encode returns a row as it is stored.
-func Encode(r row) []byte {
-	c := codec{data: make([]byte, 0, 64)}
+func Encode(r row) []byte { return EncodeWithRoom(r, 64) }
+
+// EncodeWithRoom is Encode for a caller that knows about how many bytes it will need.
+func EncodeWithRoom(r row, room int) []byte {
+	c := codec{data: make([]byte, 0, room)}
 	r.fields(&c)
 	return c.data
 }
@@ -133,6 +138,15 @@ func (c *codec) text(v *string) {
 		*v = SyntheticName
 	default:
 		*v = string(text)
+	}
+}
+
+// rareText is text for one that skipsTexts leaves out.
+func (c *codec) rareText(v *string) {
+	if c.skipsTexts {
+		c.take(c.uvarint())
+	} else {
+		c.text(v)
 	}
 }
 

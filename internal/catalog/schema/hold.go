@@ -54,10 +54,10 @@ func (h *Hold) fields(c *codec) {
 	older(c, h.ID.Serial, &h.Snapshot)
 	c.fixed(h.Token[:])
 	if c.optional(h.Terms != "" || h.Key != "" || h.HasHome) {
-		c.text(&h.Terms)
+		c.rareText(&h.Terms)
 	}
 	if c.optional(h.Key != "" || h.HasHome) {
-		c.text(&h.Key)
+		c.rareText(&h.Key)
 	}
 	h.HasHome = c.optional(h.HasHome)
 	if h.HasHome {
@@ -73,11 +73,17 @@ func (h *Hold) fields(c *codec) {
 }
 
 // Hold reads a hold that is in force, which may be a link's.
-func (v *View) Hold(id ids.Hold) (h Hold, found bool) {
+func (v *View) Hold(id ids.Hold) (h Hold, found bool) { return v.hold(id, false) }
+
+// BriefHold is Hold without the terms and the key, for a reader that will not store it.
+func (v *View) BriefHold(id ids.Hold) (h Hold, found bool) { return v.hold(id, true) }
+
+func (v *View) hold(id ids.Hold, brief bool) (h Hold, found bool) {
 	h.ID = id
 	k := HoldKey(id)
 	c, found := v.decoder(k)
 	if found {
+		c.skipsTexts = brief
 		h.fields(&c)
 	}
 	return h, found && v.decoded(k, &c)

@@ -28,7 +28,7 @@ func (tx *Tx) MarkSandboxLost(serial uint64) {
 
 // MayNeedRollback reports whether a sandbox's last checkpoint is gone, or has a layer that is known to be missing or damaged.
 func (v *View) MayNeedRollback(box Sandbox) bool {
-	head, gone := v.Snapshot(box.Head)
+	head, gone := v.BriefSnapshot(box.Head)
 	if gone != nil {
 		return true
 	}

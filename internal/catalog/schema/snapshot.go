@@ -114,10 +114,10 @@ func (s *Snapshot) fields(c *codec) {
 		c.text(&s.Key)
 	}
 	if hasActors && !byHolder {
-		c.text(&s.PublishedBy)
+		c.rareText(&s.PublishedBy)
 	}
 	if hasActors {
-		c.text(&s.DeletedBy)
+		c.rareText(&s.DeletedBy)
 	}
 	if retained {
 		number(c, &s.Expires)
@@ -154,8 +154,8 @@ func (s *Snapshot) fields(c *codec) {
 		c.text(&s.Namespace)
 	}
 	list(c, &s.Labels, func(l *Label, c *codec) {
-		c.text(&l.Name)
-		c.text(&l.Value)
+		c.rareText(&l.Name)
+		c.rareText(&l.Value)
 	})
 	s.lastFields(c)
 }

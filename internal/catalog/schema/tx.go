@@ -93,7 +93,7 @@ func (tx *Tx) PutRowKeepingStamp(k Key, r row) {
 	tx.put(k, c.data)
 }
 
-func (tx *Tx) encoder() codec { return codec{data: tx.value[:0]} }
+func (tx *Tx) encoder() codec { return codec{data: tx.buffer()} }
 
 // PutKey stores a row that has no value, such as a reference or an entry of an index.
 func (tx *Tx) PutKey(k Key) { tx.put(k, nil) }

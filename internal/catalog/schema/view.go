@@ -20,6 +20,8 @@ type View struct {
 	// are copied to these buffers, and the caller's can stay on its stack.
 	key   [48]byte
 	value [160]byte
+	// larger takes the place of value, unless it is nil.
+	larger []byte
 	walk  walk
 }
 
@@ -48,10 +50,20 @@ func (v *View) read(k Key) ([]byte, bool) {
 	if v.err != nil {
 		return nil, false
 	}
-	data, found, err := v.quick.AppendValue(v.value[:0], v.copyKey(k))
+	data, found, err := v.quick.AppendValue(v.buffer(), v.copyKey(k))
 	v.err = err
 	return data, found && err == nil
 }
+
+func (v *View) buffer() []byte {
+	if v.larger != nil {
+		return v.larger[:0]
+	}
+	return v.value[:0]
+}
+
+// UseBuffer has a long-lived view keep its rows in a buffer that suits the larger ones too, such as links and holds with terms.
+func (v *View) UseBuffer(buffer []byte) { v.larger = buffer }
 
 func (v *View) copyKey(k Key) Key { return append(v.key[:0], k...) }
 
@@ -166,11 +178,17 @@ func (v *View) Unsealed(head ids.Layer) []Layer {
 }
 
 // Snapshot reads a snapshot that is not deleted.
-func (v *View) Snapshot(id ids.Snapshot) (s Snapshot, gone error) {
+func (v *View) Snapshot(id ids.Snapshot) (s Snapshot, gone error) { return v.snapshot(id, false) }
+
+// BriefSnapshot is Snapshot without the texts of its actors and labels, for a reader that will not store it.
+func (v *View) BriefSnapshot(id ids.Snapshot) (s Snapshot, gone error) { return v.snapshot(id, true) }
+
+func (v *View) snapshot(id ids.Snapshot, brief bool) (s Snapshot, gone error) {
 	s.ID = id
 	k := SnapshotKey(id.Serial)
 	c, found := v.decoder(k)
 	if found {
+		c.skipsTexts = brief
 		s.fields(&c)
 	}
 	switch {

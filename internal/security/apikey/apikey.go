@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/security/mac"
 )
 
 const (
@@ -155,6 +156,18 @@ type Key struct {
 	Claims
 	encoded string // the claims, exactly as they were signed
 	mac     []byte
+	signer  *mac.Key // has mac for its secret
+}
+
+func (k *Key) setMAC(secret []byte) {
+	k.mac = secret
+	k.signer = mac.NewKey(secret)
+}
+
+// sum signs a grant or a bound credential.
+func (k *Key) sum(message string) []byte {
+	sum := k.signer.Sum(message, nil)
+	return sum[:]
 }
 
 // Issue makes a key. The root key must be the one that claims.Version names.
@@ -166,7 +179,8 @@ func Issue(root []byte, claims Claims) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	key := &Key{Claims: claims, encoded: encoded, mac: sum(root, keyPrefix+encoded)}
+	key := &Key{Claims: claims, encoded: encoded}
+	key.setMAC(sum(root, keyPrefix+encoded))
 	if len(key.Secret()) > maxKey {
 		return nil, fmt.Errorf("a key has at most %d bytes; name fewer namespaces, or use a pattern such as team-*", maxKey)
 	}
@@ -184,7 +198,8 @@ func ParseKey(secret string) (*Key, error) {
 	if err != nil || len(mac) != sha256.Size {
 		return nil, errNotAKey
 	}
-	key := &Key{encoded: encoded, mac: mac}
+	key := &Key{encoded: encoded}
+	key.setMAC(mac)
 	if err := decodeJSON(encoded, &key.Claims); err != nil {
 		return nil, errNotAKey
 	}

@@ -20,7 +20,7 @@ const (
 // BoundTo returns what to send in the key's place to a server whose certificate has this serial number.
 func (k *Key) BoundTo(serial *big.Int) string {
 	signed := boundPrefix + k.encoded + "." + serial.Text(16)
-	return signed + "." + encoding.EncodeToString(sum(k.mac, signed))
+	return signed + "." + encoding.EncodeToString(k.sum(signed))
 }
 
 // Bearer returns who has sent a genuine key or bound key.
@@ -41,7 +41,7 @@ func (v *Verifier) bound(text string) (*certs.Identity, error) {
 		return nil, errNotAKey
 	}
 	claims, digits, mac := parts[0], parts[1], parts[2]
-	key, err := v.check(claims, mac, func(key *Key) []byte { return sum(key.mac, strings.TrimSuffix(text, "."+mac)) })
+	key, err := v.check(claims, mac, func(key *Key) []byte { return key.sum(strings.TrimSuffix(text, "."+mac)) })
 	if err != nil {
 		return nil, err
 	}

@@ -129,7 +129,7 @@ func (k *Key) Sign(g Grant) (string, error) {
 		return "", err
 	}
 	signed := grantPrefix + k.encoded + "." + encoded
-	text := signed + "." + encoding.EncodeToString(sum(k.mac, signed))
+	text := signed + "." + encoding.EncodeToString(k.sum(signed))
 	if len(text) > maxGrant {
 		return "", fmt.Errorf("a grant has at most %d bytes; give it fewer labels", maxGrant)
 	}

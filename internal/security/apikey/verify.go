@@ -44,7 +44,7 @@ func (v *Verifier) Grant(text string) (*Grant, *Claims, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	key, err := v.check(parts.key, parts.mac, func(key *Key) []byte { return sum(key.mac, parts.signed) })
+	key, err := v.check(parts.key, parts.mac, func(key *Key) []byte { return key.sum(parts.signed) })
 	if err != nil {
 		return nil, nil, err
 	}
@@ -88,6 +88,6 @@ func (v *Verifier) derive(encodedClaims string) (_ *Key, known bool, _ error) {
 	if err != nil {
 		return nil, false, fmt.Errorf("%w: %w", ErrNoRoot, err)
 	}
-	key.mac = sum(root, keyPrefix+encodedClaims)
+	key.setMAC(sum(root, keyPrefix+encodedClaims))
 	return key, false, nil
 }

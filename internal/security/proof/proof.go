@@ -12,12 +12,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/mac"
 )
 
 // Life is how long a proof is accepted after the shard last confirmed the hold.
@@ -34,17 +33,15 @@ var (
 
 // A Signer makes and checks proofs. It is safe for concurrent use.
 type Signer struct {
-	macs sync.Pool // of hash.Hash, with the key
-	now  func() time.Time
+	key *mac.Key
+	now func() time.Time
 }
 
 // NewSigner returns a Signer. It derives its key from a secret that every node has without asking a
 // shard.
 func NewSigner(secret string, repository ids.Repository, now func() time.Time) *Signer {
-	mac := hmac.New(sha256.New, []byte(secret))
-	mac.Write([]byte("tidemark proof of a hold, version 1, in " + repository))
-	key := mac.Sum(nil)
-	return &Signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}, now: now}
+	key := mac.NewKey([]byte(secret)).Sum("tidemark proof of a hold, version 1, in "+string(repository), nil)
+	return &Signer{key: mac.NewKey(key[:]), now: now}
 }
 
 // Sign returns a proof of a hold that its shard has just confirmed. It has the
@@ -64,7 +61,8 @@ func (s *Signer) Sign(hold ids.Hold, machine string, chain []schema.Entry) []byt
 	if machine != "" {
 		body = binary.AppendVarint(body, hashOf(machine))
 	}
-	return append(body, s.mac(hold, body)...)
+	sum := s.sum(hold, body)
+	return append(body, sum[:]...)
 }
 
 func hashOf(machine string) int64 {
@@ -72,20 +70,18 @@ func hashOf(machine string) int64 {
 	return int64(binary.BigEndian.Uint64(sum[:]))
 }
 
-func (s *Signer) mac(hold ids.Hold, body []byte) []byte {
-	mac := s.macs.Get().(hash.Hash)
-	defer s.macs.Put(mac)
-	mac.Reset()
-	mac.Write([]byte(hold.String() + " "))
-	mac.Write(body)
-	return mac.Sum(nil)
+func (s *Signer) sum(hold ids.Hold, body []byte) [sha256.Size]byte {
+	return s.key.Sum(hold.String()+" ", body)
 }
 
 // open returns the numbers of a proof that is genuine and has not expired.
 func (s *Signer) open(hold ids.Hold, proof []byte) ([]int64, error) {
 	_, proof = Split(proof)
 	size := len(proof) - sha256.Size
-	if size < 1 || !hmac.Equal(proof[size:], s.mac(hold, proof[:size])) {
+	if size < 1 {
+		return nil, ErrInvalid
+	}
+	if sum := s.sum(hold, proof[:size]); !hmac.Equal(proof[size:], sum[:]) {
 		return nil, ErrInvalid
 	}
 	var numbers []int64

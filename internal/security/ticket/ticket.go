@@ -6,14 +6,12 @@ package ticket
 
 import (
 	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"hash"
-	"sync"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/mac"
 )
 
 // ErrInvalid means that a ticket or a receipt is damaged or forged, or is shown for another holder or hold.
@@ -27,30 +25,21 @@ const (
 
 const macSize = 16
 
+// usualReceiptSize leaves out the terms and the key.
+const usualReceiptSize = 112
+
 // A Signer makes and checks tickets and receipts. It is safe for concurrent use.
-type Signer struct {
-	macs sync.Pool // of hash.Hash, with the key
-}
+type Signer struct{ key *mac.Key }
 
 // NewSigner returns a Signer whose key derives from the repository's secret.
 func NewSigner(secret string) *Signer {
-	mac := hmac.New(sha256.New, []byte(secret))
-	mac.Write([]byte("tidemark tickets and receipts, version 1"))
-	key := mac.Sum(nil)
-	return &Signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
-}
-
-func (s *Signer) mac(purpose string, body []byte) []byte {
-	mac := s.macs.Get().(hash.Hash)
-	defer s.macs.Put(mac)
-	mac.Reset()
-	mac.Write([]byte(purpose))
-	mac.Write(body)
-	return mac.Sum(nil)[:macSize]
+	key := mac.NewKey([]byte(secret)).Sum("tidemark tickets and receipts, version 1", nil)
+	return &Signer{mac.NewKey(key[:])}
 }
 
 func (s *Signer) sign(purpose string, body []byte) []byte {
-	return append(body, s.mac(purpose, body)...)
+	sum := s.key.Sum(purpose, body)
+	return append(body, sum[:macSize]...)
 }
 
 func (s *Signer) open(purpose string, signed []byte) (body []byte, genuine bool) {
@@ -58,7 +47,8 @@ func (s *Signer) open(purpose string, signed []byte) (body []byte, genuine bool)
 	if size < 0 {
 		return nil, false
 	}
-	return signed[:size], hmac.Equal(signed[size:], s.mac(purpose, signed[:size]))
+	sum := s.key.Sum(purpose, signed[:size])
+	return signed[:size], hmac.Equal(signed[size:], sum[:macSize])
 }
 
 // Ticket returns the ticket of an enrolment.
@@ -84,7 +74,9 @@ func Enrolment(ticket []byte) (enrolment ids.Token, _ error) {
 }
 
 // Receipt returns a receipt as its holder keeps it.
-func (s *Signer) Receipt(r schema.Receipt) []byte { return s.sign(forReceipt, schema.Encode(&r)) }
+func (s *Signer) Receipt(r schema.Receipt) []byte {
+	return s.sign(forReceipt, schema.EncodeWithRoom(&r, usualReceiptSize+len(r.Hold.Terms)+len(r.Hold.Key)))
+}
 
 // OpenReceipt reads a receipt, if it is this hold's.
 func (s *Signer) OpenReceipt(hold ids.Hold, receipt []byte) (schema.Receipt, error) {

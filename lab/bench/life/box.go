@@ -36,6 +36,12 @@ func (r *run) timed(ctx context.Context, what string, call func(context.Context)
 	return err
 }
 
+// timeHold records how long an open that begins now takes to get its early hold, for which agents ask too.
+func (r *run) timeHold() func(*client.EarlyHold) {
+	began := time.Now()
+	return func(*client.EarlyHold) { r.record.note("open.early-hold", began, nil) }
+}
+
 func checkChain(id string, got, want []*api.Layer) error {
 	isSame := func(a, b *api.Layer) bool {
 		return a.Id == b.Id && a.Spec.Size == b.Spec.Size && a.Spec.Sha256 == b.Spec.Sha256
@@ -65,7 +71,7 @@ func (r *run) open(ctx context.Context, b *box) error {
 		if err != nil {
 			return err
 		}
-		b.hold, err = h.OpenSandbox(ctx, b.Id, 0)
+		b.hold, err = h.HoldingEarly(r.timeHold()).OpenSandbox(ctx, b.Id, 0)
 		if err != nil {
 			return err
 		}
@@ -87,7 +93,7 @@ func (r *run) openNew(ctx context.Context, from source) (*box, error) {
 		if err != nil {
 			return err
 		}
-		b.hold, err = h.OpenNewSandbox(ctx, name, client.SandboxOptions{Source: from.id})
+		b.hold, err = h.HoldingEarly(r.timeHold()).OpenNewSandbox(ctx, name, client.SandboxOptions{Source: from.id})
 		if err != nil {
 			return err
 		}
