@@ -31,6 +31,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [A token names its shard](named-shards.md)
 - [Starting a fork with one write of the log](starting-a-fork.md)
 - [The hold of an open comes before its place](early-holds.md)
+- [The links of popular templates linger](idle-links.md)
 - [An all-clear in place of a question for each publish](all-clear.md)
 - [When to forward a child](forwarding.md)
 - [Names, labels and times](names.md)

@@ -38,6 +38,15 @@ Across all of those, system calls take 16%, and allocation 7%. **The profile is 
 
 Codecs and allocations looked like the quick gain, since a reference makes some 400 allocations. But no place makes more than a ninth of them, and all of them together cost 7%.
 
+## The calls of a life
+
+A fork's open, its confirmation, a close, a deletion and the look-up of a source each had a goroutine, a context and its timers. They now [go in batches](batched-calls.md), as pins do.
+
+A busy machine cannot reach the rates at which commits are shared, so these profiles were taken with a beat of 24 ms. At 900 lives a second the nodes took 1.74 cores before and 1.63 after, in one run each.
+The calls that have a goroutine went from about 12% of the samples to 3%, which is now mostly the witnesses'.
+
+A call that opens or closes many sandboxes would not pay. Each open has its own host and grant, and calls that arrive together already share their commit and their write to the bucket.
+
 ## What is left, largest first
 
 These are estimates.

@@ -22,7 +22,7 @@ type View struct {
 	value [160]byte
 	// larger takes the place of value, unless it is nil.
 	larger []byte
-	walk  walk
+	walk   walk
 }
 
 // NewView returns a view of a shard's rows.
