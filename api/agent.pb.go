@@ -2912,7 +2912,8 @@ type ListVolumesRequest struct {
 	// If set, volumes that were made after this time of the host's clock are left out. A call that looks
 	// an ID up sends its own start, so that a repeat of the lookup finds no later volume of the same name.
 	// Such a lookup does not wait for the stores in shared mappings, so `dirty_bytes` may lack them.
-	StartedUnixMs int64 `protobuf:"varint,1,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	StartedUnixMs int64  `protobuf:"varint,1,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	Name          string `protobuf:"bytes,60,opt,name=name,proto3" json:"name,omitempty"` // if set, other volumes are left out, unless the agent is of an earlier release
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2952,6 +2953,13 @@ func (x *ListVolumesRequest) GetStartedUnixMs() int64 {
 		return x.StartedUnixMs
 	}
 	return 0
+}
+
+func (x *ListVolumesRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type ListVolumesResponse struct {
@@ -3584,9 +3592,10 @@ const file_agent_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\adiscard\x18n \x01(\bR\adiscard\"0\n" +
 	"\x13CloseVolumeResponse\x12\x19\n" +
-	"\bwas_open\x18\x01 \x01(\bR\awasOpen\"<\n" +
+	"\bwas_open\x18\x01 \x01(\bR\awasOpen\"P\n" +
 	"\x12ListVolumesRequest\x12&\n" +
-	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\"D\n" +
+	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\x12\x12\n" +
+	"\x04name\x18< \x01(\tR\x04name\"D\n" +
 	"\x13ListVolumesResponse\x12-\n" +
 	"\avolumes\x18\x01 \x03(\v2\x13.tidemark.v1.VolumeR\avolumes\"\x99\x01\n" +
 	"\x13WarmSnapshotRequest\x12\x1a\n" +

@@ -163,7 +163,7 @@ func (c *Client) identify(ctx context.Context, name string, id *uint64) error {
 	if *id != 0 || name == "" {
 		return nil
 	}
-	listed, err := c.ListVolumes(ctx, &api.ListVolumesRequest{StartedUnixMs: time.Now().UnixMilli()})
+	listed, err := c.ListVolumes(ctx, &api.ListVolumesRequest{Name: name, StartedUnixMs: time.Now().UnixMilli()})
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -307,11 +308,12 @@ func (a *agent) ListVolumes(ctx context.Context, req *api.ListVolumesRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	volumes := slices.DeleteFunc(a.manager.Volumes(), func(v *volume.Volume) bool { return req.Name != "" && v.Name() != req.Name })
 	if req.StartedUnixMs == 0 {
-		a.collectMappedStores(ctx, a.manager.Volumes()...)
+		a.collectMappedStores(ctx, volumes...)
 	}
 	resp := &api.ListVolumesResponse{}
-	for _, v := range a.manager.Volumes() {
+	for _, v := range volumes {
 		if req.StartedUnixMs != 0 && isSurelyBefore(started, v.Made()) {
 			continue
 		}

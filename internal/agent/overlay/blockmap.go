@@ -3,6 +3,7 @@ package overlay
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"maps"
@@ -29,6 +30,7 @@ const (
 	// made whole or not at all, even if the process is killed or the disk is full.
 	pageSize      = 4096
 	blocksPerByte = 4
+	blocksPerWord = 8 * blocksPerByte
 	blocksPerPage = pageSize * blocksPerByte
 )
 
@@ -70,6 +72,8 @@ func (m blockMap) run(block, limit int64) (kind Kind, end int64) {
 		for p != nil && block < pageEnd {
 			i := block - pageStart
 			switch {
+			case i%blocksPerWord == 0 && binary.NativeEndian.Uint64(p[i/blocksPerByte:]) == uint64(uniform(kind))*0x0101010101010101:
+				block += blocksPerWord
 			case p[i/blocksPerByte] == uniform(kind):
 				block += blocksPerByte - i%blocksPerByte
 			case p.kind(i) == kind:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
 	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/internal/agent/volume"
@@ -53,8 +54,18 @@ func (t *Tracker) CopyAhead(ctx context.Context, v *volume.Volume, o AheadOption
 			return nil, err
 		}
 	}
+	// The first pages make a new file, which the VMM's flush would have to sync. That is done beside the rest of the copying.
+	var syncing sync.WaitGroup
+	defer syncing.Wait()
+	syncNewFiles := sync.OnceFunc(func() { syncing.Go(func() { _ = v.Sync() }) })
 	return t.copyAhead(target{
-		add:   func(extents []layer.Extent, data io.ReaderAt) error { return memory.Add(ctx, extents, data) },
+		add: func(extents []layer.Extent, data io.ReaderAt) error {
+			err := memory.Add(ctx, extents, data)
+			if len(extents) > 0 {
+				syncNewFiles()
+			}
+			return err
+		},
 		list:  func(pages pageSet) error { return writeCapturedNow(ctx, v, pages) },
 		image: imageReader{ctx, image},
 		sync:  func() { _ = v.Sync() }, // the VMM's own flush reports an error
@@ -79,10 +90,9 @@ func (r *Rest) copyRounds(to target, o AheadOptions) error {
 	for round := range maxRounds {
 		examined, copied, err := r.tracker.copyRound(to, o.Settle)
 		r.CopiedBytes += copied
-		// A VMM flushes its disks while it is paused. The first round makes new files, which that flush would
-		// have to sync, and any round may change the list of pages.
+		// A VMM flushes its disks while it is paused. Any round may change the list of pages, which that flush would have to sync.
 		isLast := examined <= fewBytes
-		if err == nil && to.sync != nil && (round == 0 || isLast) {
+		if err == nil && to.sync != nil && isLast {
 			to.sync()
 		}
 		if err != nil || isLast {

@@ -125,7 +125,18 @@ func (c *capture) prepare(ctx context.Context) error {
 }
 
 // connect finds QEMU, and checks that its VM can be saved in the volume.
-func (c *capture) connect(ctx context.Context) (err error) {
+func (c *capture) connect(ctx context.Context) error {
+	if err := c.find(ctx); err != nil {
+		return err
+	}
+	if err := c.inspect(); err != nil {
+		return err
+	}
+	return c.options.Begin()
+}
+
+// find connects to the volume's QEMU, and finds its memory.
+func (c *capture) find(ctx context.Context) (err error) {
 	c.monitor = c.options.Suspending.monitorAt(c.options.QMP)
 	if c.monitor == nil {
 		c.monitor, err = dialMonitor(ctx, c.options.QMP)
@@ -138,10 +149,13 @@ func (c *capture) connect(ctx context.Context) (err error) {
 		return err
 	}
 	c.mapping, err = findMapping(pid, c.options.Files)
-	if err != nil {
-		return err
-	}
-	err = checkDisks(c.monitor, pid, c.options.Files)
+	return err
+}
+
+// inspect checks that the VM can be saved in the volume, and prepares to save its devices.
+func (c *capture) inspect() error {
+	pid := c.mapping.pid
+	err := checkDisks(c.monitor, pid, c.options.Files)
 	if err != nil {
 		return err
 	}
@@ -154,7 +168,7 @@ func (c *capture) connect(ctx context.Context) (err error) {
 		return err
 	}
 	c.devices = devices
-	return c.options.Begin()
+	return nil
 }
 
 // take runs while the VM is stopped. With a buffer it waits for neither the store nor the catalog.

@@ -1,9 +1,11 @@
 package vmm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,7 +20,7 @@ import (
 func CaptureTrackedQEMU(ctx context.Context, v *volume.Volume, o QEMUOptions, trackers *Trackers) (*volume.Checkpoint, Stats, error) {
 	c := &trackedCapture{capture: capture{volume: v, options: o}}
 	defer c.close()
-	if err := c.connect(ctx); err != nil {
+	if err := c.find(ctx); err != nil {
 		return nil, Stats{}, err
 	}
 	c.stats.PID = c.mapping.pid
@@ -28,6 +30,17 @@ func CaptureTrackedQEMU(ctx context.Context, v *volume.Volume, o QEMUOptions, tr
 	}
 	process, err := Identify(c.mapping.pid)
 	if err != nil {
+		return nil, Stats{}, err
+	}
+	c.inspected = sync.OnceValue(c.inspect)
+	// So only a QEMU that has passed before, and has changed the volume then, is inspected while its pages are copied.
+	if trackers.hasCaptured(v, fmt.Sprint(process)) {
+		go c.inspected()
+		defer c.inspected()
+	} else if err := c.inspected(); err != nil {
+		return nil, Stats{}, err
+	}
+	if err := o.Begin(); err != nil {
 		return nil, Stats{}, err
 	}
 	err = trackers.Use(v, fmt.Sprint(process),
@@ -46,6 +59,8 @@ func CaptureTrackedQEMU(ctx context.Context, v *volume.Volume, o QEMUOptions, tr
 type trackedCapture struct {
 	capture
 	stats Stats
+	// inspected returns the outcome of inspect, which has the monitor until then.
+	inspected func() error
 }
 
 func (c *trackedCapture) startTracker(ctx context.Context) (*Tracker, error) {
@@ -69,12 +84,20 @@ func trackQEMU(ctx context.Context, m *mapping, files Files) (*Tracker, error) {
 }
 
 func (c *trackedCapture) run(ctx context.Context, tracker *Tracker) error {
-	settle := func() error { return c.count(c.finishIO()) }
+	settle := func() error {
+		if err := c.inspected(); err != nil {
+			return err
+		}
+		return c.count(c.finishIO())
+	}
 	rest, err := tracker.CopyAhead(ctx, c.volume, AheadOptions{WorkDir: c.options.WorkDir, Allowance: c.options.Allowance, Settle: settle})
-	if err != nil {
+	if err == nil {
+		defer rest.Close()
+	}
+	if err := cmp.Or(c.inspected(), err); err != nil {
 		return err
 	}
-	defer rest.Close()
+	tracker.hasCaptured = true
 	if err := c.count(c.atOneMoment(func() error { return c.takeRest(ctx, rest) })); err != nil {
 		return err
 	}

@@ -57,6 +57,8 @@ type Tracker struct {
 	slabs     []Region // in the order of their addresses
 	anonymous pageSet  // the pages whose areas map no file
 
+	hasCaptured bool // its VMM has passed the checks of a capture
+
 	saved     pageSet // the volume has the bytes that these had when they were last protected
 	zeroed    pageSet // the volume has zeros in these
 	differing pageSet // as in capturedFile, or nil until that has been read

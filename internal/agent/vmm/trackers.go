@@ -38,6 +38,14 @@ func (s *Trackers) Use(v *volume.Volume, process string, start func() (*Tracker,
 	return nil
 }
 
+// hasCaptured reports whether a volume's last capture was of a process, and has succeeded.
+func (s *Trackers) hasCaptured(v *volume.Volume, process string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	kept := s.kept[v]
+	return kept.process == process && kept.hasCaptured
+}
+
 // Forget drops a volume's Tracker, because the volume has been closed or somebody else has written to its memory.
 func (s *Trackers) Forget(v *volume.Volume) { s.take(v).close() }
 

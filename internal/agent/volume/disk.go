@@ -220,18 +220,10 @@ func (d *disk) create(kind string) (uint64, error) {
 	if err := d.fault("make a directory"); err != nil {
 		return 0, err
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.nextID += rand.Uint64N(largestGap)
-	if d.nextID >= d.unclaimed {
-		unclaimed := d.nextID + idsPerClaim
-		if err := dirs.WriteFile(filepath.Join(d.dir, idsFile), strconv.AppendUint(nil, unclaimed, 10)); err != nil {
-			return 0, err
-		}
-		d.unclaimed = unclaimed
+	id, err := d.newID()
+	if err != nil {
+		return 0, err
 	}
-	id := d.nextID
-	d.nextID++
 	d.witness.Add(entryOf(kind, id))
 	if err := os.Mkdir(d.path(kind, id), 0o700); err != nil {
 		d.dropWitness(kind, id)
@@ -242,6 +234,22 @@ func (d *disk) create(kind string) (uint64, error) {
 		return 0, err
 	}
 	return id, nil
+}
+
+// newID returns one that is above all earlier ones.
+func (d *disk) newID() (uint64, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.nextID += rand.Uint64N(largestGap)
+	if d.nextID >= d.unclaimed {
+		unclaimed := d.nextID + idsPerClaim
+		if err := dirs.WriteFile(filepath.Join(d.dir, idsFile), strconv.AppendUint(nil, unclaimed, 10)); err != nil {
+			return 0, err
+		}
+		d.unclaimed = unclaimed
+	}
+	d.nextID++
+	return d.nextID - 1, nil
 }
 
 // markUsed is called once a directory has a record.

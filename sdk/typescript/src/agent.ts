@@ -66,7 +66,7 @@ export class Agent {
     request.startedUnixMs ??= Date.now();
     if (request.forkOf && !request.forkOfId) {
       // With the time and then the ID, no repeat can fork a later volume of the same name.
-      const { volumes } = await this.service.listVolumes({ startedUnixMs: Date.now() }, { timeoutMs, signal });
+      const { volumes } = await this.service.listVolumes({ name: request.forkOf, startedUnixMs: Date.now() }, { timeoutMs, signal });
       request.forkOfId = volumes.find((volume) => volume.name === request.forkOf)?.id ?? noVolume;
     }
     const reply = await this.service.openVolume({ ...request, name, token }, { timeoutMs, signal });

@@ -1304,6 +1304,8 @@ export interface ListVolumesRequest {
    * an ID up sends its own start, so that a repeat of the lookup finds no later volume of the same name.
    * Such a lookup does not wait for the stores in shared mappings, so `dirty_bytes` may lack them. */
   startedUnixMs: number;
+  /** if set, other volumes are left out, unless the agent is of an earlier release */
+  name: string;
 }
 
 export interface ListVolumesResponse {

@@ -1042,6 +1042,7 @@ const schema: Schema = {
   },
   ListVolumesRequest: {
     startedUnixMs: { type: "number" },
+    name: { type: "string" },
   },
   ListVolumesResponse: {
     volumes: { type: "Volume", shape: "list" },

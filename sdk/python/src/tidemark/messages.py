@@ -1400,6 +1400,8 @@ class ListVolumesRequest:
     """If set, volumes that were made after this time of the host's clock are left out. A call that looks
     an ID up sends its own start, so that a repeat of the lookup finds no later volume of the same name.
     Such a lookup does not wait for the stores in shared mappings, so `dirty_bytes` may lack them."""
+    name: str = ""
+    """if set, other volumes are left out, unless the agent is of an earlier release"""
 
 
 @dataclass(frozen=True, kw_only=True)
