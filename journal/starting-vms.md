@@ -31,6 +31,9 @@ A step in a guest is not safe to repeat, and SDKs repeat every call. So each que
 
 The second run of the example said that a VMM had exited, although it ran. `volume qemu` is a Go program, and runs QEMU from any of its threads. The first thread is a zombie meanwhile, which the agent took for an exit. `Process.HasThreads` now counts the others.
 
+The first version checked a Firecracker's paths only after its load. But the load opens a drive for writing and creates a socket wherever the state says, as root, and its devices run while it is paused. So a pushed snapshot chose a path after all.
+It now runs under Landlock. Parsing the state first would have needed each release's format, and a mount namespace would have kept the agent's mount busy.
+
 ## What was run
 
 A firmware that counts ran under QEMU 7.2's emulation, and Debian in the example. The same counter ran under Firecracker 1.16.2, built from source without its seccomp filter, on a KVM without hardware support. The guide's two machines, with KVM and Linux, were not run.
@@ -48,5 +51,5 @@ Go was not timed. It lists the host's volumes first, unless its caller gives an 
 
 ## What is left
 
-- Firecracker opens what a saved state names before the agent can refuse it, and may create a socket there. Only a confinement ends that, and the jailer cannot be listed yet.
+- A load can still open any file for reading, and a tap, before the agent refuses it. The jailer cannot be listed yet.
 - The VMs are in the agent's cgroup, so they end with its container.

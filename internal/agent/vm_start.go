@@ -126,16 +126,20 @@ func (s *starter) command(v *volume.Volume, m *machine.Machine, force bool) ([]s
 		return nil, err
 	}
 	command := slices.Concat([]string{program}, m.Command[1:])
+	tidemark, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
 	if m.VMM == machine.Firecracker {
 		socket := s.processes.Socket(v.ID())
 		if excess := len(socket) - MaxSocketPath; excess > 0 {
 			return nil, fmt.Errorf("a socket does not fit in %s; give the agent a --state that is %d characters shorter", s.a.State, excess)
 		}
-		return append(command, "--api-sock", socket), nil
-	}
-	tidemark, err := os.Executable()
-	if err != nil {
-		return nil, err
+		command = append(command, "--api-sock", socket)
+		if m.Unconfined {
+			return command, nil
+		}
+		return slices.Concat([]string{tidemark, "volume", "confine"}, s.processes.Places(v.ID(), s.a.path(v)), m.Writable, []string{"--"}, command), nil
 	}
 	launcher := []string{tidemark, "volume", "qemu", "--agent", s.a.State, fmt.Sprint("--id=", v.ID()), fmt.Sprint("--force=", force)}
 	return slices.Concat(launcher, []string{"--", v.Name()}, command), nil
@@ -253,7 +257,6 @@ func (s *starter) AskVm(ctx context.Context, req *api.AskVmRequest) (*api.AskVmR
 	if console == nil {
 		return nil, s.ended(v)
 	}
-	defer waits.Begin("a guest's answer").End()
 	answer, err := console.Ask(ctx, req.Token, req.Question)
 	if errors.Is(err, machine.ErrExited) {
 		return nil, s.ended(v)
@@ -263,7 +266,12 @@ func (s *starter) AskVm(ctx context.Context, req *api.AskVmRequest) (*api.AskVmR
 
 // end kills the VMM that the agent has started for a volume which is being closed. Nobody else could.
 func (s *starter) end(v *volume.Volume) error {
-	return errors.Join(machine.Kill(s.a.vms.Of(v).Started.Process, true), s.processes.Forget(v.ID()))
+	if started := s.a.vms.Of(v).Started; started.IsAlive() {
+		if err := machine.Kill(started.Process, true); err != nil {
+			return err
+		}
+	}
+	return s.processes.Forget(v.ID())
 }
 
 // adopt takes over the consoles of the VMMs that earlier servers have started.

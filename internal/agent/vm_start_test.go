@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
@@ -250,4 +251,23 @@ func TestAStartIsRefusedWithItsReason(t *testing.T) {
 	h.KillServer()
 	refused("large", "counter", "counter.comand: no such key")
 	h.wantAnswer("second", "", "#", "1")
+}
+
+func TestAFirecrackerThatTheAgentStartsWritesOnlyItsOwnPlaces(t *testing.T) {
+	if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION); errno != 0 {
+		t.Skip("this kernel has no Landlock")
+	}
+	w := newWorld(t, 1)
+	dir, allowed := t.TempDir(), t.TempDir()
+	// The script stands for a Firecracker whose saved state names these paths.
+	script := fmt.Sprintf(`for path in disk log %s/log %s/log ../../../life.json $0/other/disk; do (true >>$path) 2>/dev/null && printf yes, || printf no,; done`, allowed, dir)
+	h := w.newHost("--machines", dir+"/machines.toml")
+	list := fmt.Sprintf("[script]\nvmm = 'firecracker'\nconfig = {}\nwritable = [%q]\ncommand = ['sh', '-c', %q, %q]", allowed, script, h.Mount)
+	w.check(os.WriteFile(dir+"/machines.toml", []byte(list), 0o600))
+	h.start()
+	h.create("vm", smallVM)
+	h.create("other", smallVM)
+	if _, err := h.tryStart("vm", "script"); err == nil || !strings.Contains(err.Error(), `"yes,yes,yes,no,no,no,"`) {
+		t.Errorf("the script gave %v", err)
+	}
 }

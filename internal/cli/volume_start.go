@@ -8,9 +8,24 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/machine"
 )
 
-func init() { volumeGroup.AddCommand(volumeStart(), volumeAsk(), volumeStop()) }
+func init() { volumeGroup.AddCommand(volumeStart(), volumeAsk(), volumeStop(), volumeConfine) }
+
+// volumeConfine is the process through which the agent runs a Firecracker. Unlike the agent's server, it may wait for the mount.
+var volumeConfine = &cobra.Command{
+	Use:    "confine PATH... -- PROGRAM [ARGUMENT]...",
+	Short:  "Run a program that can write only beneath some paths",
+	Hidden: true,
+	RunE: func(cmd *cobra.Command, args []string) error {
+		paths := cmd.ArgsLenAtDash()
+		if paths < 0 || paths == len(args) {
+			return fmt.Errorf("%w: give the program after --", ErrUsage)
+		}
+		return machine.ExecConfined(args[:paths], args[paths:])
+	},
+}
 
 func volumeStart() *cobra.Command {
 	req := &api.StartVmRequest{}

@@ -7,14 +7,17 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/agenttest"
 )
 
-// listFirecrackers returns a file for --machines. The machine "wider" has a drive of the host's, which "counter" lacks.
-func (r rig) listFirecrackers() string {
+// listFirecrackers returns a file for --machines. The machine "wider" has a drive of the host's, which "counter" lacks,
+// and "outside" has a socket elsewhere.
+func (r rig) listFirecrackers(outsideSocket string) string {
 	dir := r.tempDir()
 	r.output(exec.Command("gcc", "-no-pie", "-nostdlib", "-static", "-Wl,-N,-Ttext=0x100000,-e,start,--build-id=none", "-o", dir+"/kernel", "smallguest/counter.S"))
 	command := fmt.Sprintf("%q", *firecrackerPath)
@@ -31,13 +34,15 @@ config.drives = [{drive_id = "root", path_on_host = "disk", is_root_device = tru
 `, name, command, dir+"/kernel", moreDrives)
 	}
 	other := fmt.Sprintf(`, {drive_id = "other", path_on_host = %q, is_root_device = false, is_read_only = true}`, r.zeros(mib))
-	r.check(os.WriteFile(dir+"/machines.toml", []byte(machine("counter", "")+machine("wider", other)), 0o600))
+	outside := strings.Replace(machine("outside", ""), `"vsock"}`, strconv.Quote(outsideSocket)+"}", 1) + "unconfined = true\n"
+	r.check(os.WriteFile(dir+"/machines.toml", []byte(machine("counter", "")+machine("wider", other)+outside), 0o600))
 	return dir + "/machines.toml"
 }
 
 func TestFirecrackerIsStartedByTheAgent(t *testing.T) {
 	r := newFirecrackerRig(t)
-	h := host{r, agenttest.Start(t, r.cluster, "--machines", r.listFirecrackers())}
+	socket := r.tempDir() + "/outside"
+	h := host{r, agenttest.Start(t, r.cluster, "--machines", r.listFirecrackers(socket))}
 	volume := func(args ...string) string {
 		t.Helper()
 		return r.tidemark(append([]string{"volume", "--agent", h.State}, args...)...)
@@ -49,7 +54,7 @@ func TestFirecrackerIsStartedByTheAgent(t *testing.T) {
 		}
 	}
 	t.Cleanup(func() {
-		for _, name := range []string{"vm", "fork", "moved", "wider", "misfit"} {
+		for _, name := range []string{"vm", "fork", "moved", "wider", "misfit", "outside", "confined"} {
 			_ = exec.Command(r.program, "volume", "close", name, "--discard", "--agent", h.State).Run() // VMs outlive their agent
 		}
 	})
@@ -81,4 +86,16 @@ func TestFirecrackerIsStartedByTheAgent(t *testing.T) {
 	}
 	volume("start", "misfit", "wider")
 	wantCount("misfit", "2")
+
+	h.create("outside", files)
+	volume("start", "outside", "outside")
+	h.open("confined", volume("suspend", "outside"))
+	r.check(os.Remove(socket))
+	_, err := h.StartVm(h.context(), &api.StartVmRequest{Name: "confined", Machine: "counter"})
+	if _, absent := os.Lstat(socket); err == nil || absent == nil {
+		t.Errorf("a saved VM with a socket outside its directory got %v, and the socket's path gives %v", err, absent)
+	}
+	if fallbacks := h.fallbacks(); fallbacks != nil {
+		t.Errorf("a VM was not tracked: %v", fallbacks)
+	}
 }

@@ -32,6 +32,7 @@ const (
 	MaxQuestion = 32 << 10
 	// maxLine bounds the line of an answer. A longer one is dropped.
 	maxLine = 256 << 10
+	maxID   = 64
 	// keptAnswers is how many of the latest answers a repeat can get, and keptQuestions how many are never sent twice.
 	keptAnswers, keptQuestions = 4, 1024
 	// keptOutput is how much is kept of what else the VMM has printed.
@@ -132,7 +133,7 @@ func (c *Console) read(output *os.File) {
 
 func (c *Console) hear(line []byte) {
 	var m message
-	isAnswer := len(line) <= maxLine && json.Unmarshal(line, &m) == nil && m.Answer != nil
+	isAnswer := len(line) <= maxLine && json.Unmarshal(line, &m) == nil && m.Answer != nil && len(m.ID) <= maxID
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {

@@ -43,6 +43,13 @@ type Machine struct {
 	Config    firecracker.Config `toml:"config"`
 	MaxMemory string             `toml:"max_memory"`
 	MaxVMs    int                `toml:"max_vms"`
+	// Writable has more paths beneath which a Firecracker may write; see ExecConfined.
+	Writable []string `toml:"writable"`
+	// Unconfined lets a Firecracker write anywhere.
+	//
+	// It can then run without Landlock, or under a script that mounts. It is off because a saved VM names the files
+	// that are opened for it. Turn it on if that script confines it, or all snapshots are trusted. See journal/starting-vms.md.
+	Unconfined bool `toml:"unconfined"`
 
 	maxMemoryBytes uint64
 }
@@ -95,12 +102,17 @@ func (m *Machine) complete() (err error) {
 		return errors.New("command: give the VMM's program and its arguments, as a list")
 	case (m.VMM == Firecracker) != (m.Config != nil):
 		return errors.New("config: give one for a Firecracker, and none for a QEMU")
+	case m.VMM == QEMU && (m.Unconfined || m.Writable != nil):
+		return errors.New("writable and unconfined are only for a Firecracker, since a saved QEMU names no paths")
 	case m.MaxVMs < 0:
 		return errors.New("max_vms: give 0 or more")
 	}
 	m.maxMemoryBytes, err = humanize.ParseBytes(m.MaxMemory)
 	if err != nil {
 		return fmt.Errorf("max_memory: %q is not a size like 512MiB", m.MaxMemory)
+	}
+	if slices.ContainsFunc(m.Writable, func(path string) bool { return !filepath.IsAbs(path) }) {
+		return errors.New("writable: give absolute paths")
 	}
 	for _, file := range m.Files {
 		if err := layer.CheckNewName(file); err != nil {

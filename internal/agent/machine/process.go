@@ -32,6 +32,9 @@ func (p *Processes) dir(id uint64) string { return filepath.Join(p.Dir, strconv.
 // Socket returns the path at which a volume's Firecracker is to listen.
 func (p *Processes) Socket(id uint64) string { return filepath.Join(p.dir(id), "api") }
 
+// Places returns the paths beneath which a volume's VMM must be able to write.
+func (p *Processes) Places(id uint64, volume string) []string { return []string{p.dir(id), volume} }
+
 // A Launch says how to start one VMM.
 type Launch struct {
 	// ID and Path are the volume's.

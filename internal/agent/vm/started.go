@@ -1,22 +1,29 @@
 package vm
 
 import (
+	"sync"
+
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/internal/base/kvfile"
 )
 
 // Started describes a VMM that the agent has started itself. The zero value is none.
 type Started struct {
 	Machine string
 	Process vmm.Process
+	// Boot is the machine's at the time. A volume can outlast a reboot, after which another process may look the same.
+	Boot string
 	// Resumes says that the volume had a saved VM, and Forced that the caller has waived the check of its fit.
 	Resumes, Forced bool
 	// HasRun says that its VM has run, and Stopped that a caller has ended it. After either, the volume starts no other.
 	HasRun, Stopped bool
 }
 
+var thisBoot = sync.OnceValue(kvfile.BootID)
+
 // IsAlive reports whether there is such a VMM, and it has yet to exit.
-func (s Started) IsAlive() bool { return s.Process.HasThreads() }
+func (s Started) IsAlive() bool { return s.Boot == thisBoot() && s.Process.HasThreads() }
 
 // AddStarted records a new VMM, unless admit refuses it. That is told how many of the same machine are alive.
 func (r *Records) AddStarted(v *volume.Volume, started Started, admit func(running int) error) error {
@@ -39,6 +46,7 @@ func (r *Records) AddStarted(v *volume.Volume, started Started, admit func(runni
 	if err := admit(running); err != nil {
 		return err
 	}
+	started.Boot = thisBoot()
 	return r.Update(v, func(record *Record) { record.Started = started })
 }
 
