@@ -37,4 +37,5 @@ A file that the agent keeps dirty would show it each `sync`, through the writeba
 ## A node that is resumed with no gap: open
 
 [The nodes cannot tell](bugs/a-node-was-resumed-from-its-memory.md#why-the-nodes-cannot-close-the-rest), but a roll call after every failover would end the loss. So it is no assumption that must stay. Its price is that one dead agent stops deletion after any change of leader.
+It was not built. A receipt restores a pin only in a gap of serial numbers, so each failover would have to begin a new group, and claim a block in the bucket before it grants. I14 spares pins just that wait.
 Answering early only once every replica has the commit was considered too. It would put each pin behind the bucket whenever one node is down, and two resumed nodes would still lose a hold.
