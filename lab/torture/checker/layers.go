@@ -199,11 +199,20 @@ func (c *checker) addRead(e *history.Event) {
 // scratchKey matches the objects that nodes write only to delete them again.
 var scratchKey = regexp.MustCompile(`^tidemark/(probes/[A-Z2-7]{26}(-[A-Z2-7]{26}|-[0-9])?|ballast/([0-9]{2}-[0-9]{2}|whole|trial))$`)
 
+// incrementKey matches the increments of a repository's logs, which a leader deletes once its head has them.
+var incrementKey = regexp.MustCompile(`^tidemark/([a-z2-7]{12})/next/owners/[0-9]+/[A-Z2-7]{26}/[0-9]{20}$`)
+
 // addDelete records a DELETE. Only a condemned layer may be named in one, so it counts even if the
 // store never carried it out.
 func (c *checker) addDelete(e *history.Event) {
 	for _, key := range e.Keys {
 		if scratchKey.MatchString(key) {
+			continue
+		}
+		if match := incrementKey.FindStringSubmatch(key); match != nil && match[1] == c.Setting.Repository {
+			if e.Node == history.Copy {
+				c.fail(CopyDeletes, "a copy of the cluster sent the DELETE of %s at %s", id(key), e.Start)
+			}
 			continue
 		}
 		if !c.isLayerKey(key) {
