@@ -20,7 +20,7 @@ import (
 
 const (
 	expireEvery = time.Second
-	// After a pass over the rules, the worker pauses for pauseFactor times as long as it has listed, up to
+	// After a pass over the rules, the worker lists nothing for pauseFactor times as long as it has listed, up to
 	// longestInterval. So listing a large namespace takes a bounded share of the cluster's time.
 	pauseFactor, longestInterval = 4, time.Hour
 )
@@ -143,10 +143,16 @@ func (w *Worker) deleteExpired(ctx context.Context, snapshots []ids.Snapshot, no
 func (w *Worker) keepApplyingRules(ctx context.Context) {
 	// The first pass comes early, or a shard that often changes its leader would never have one.
 	for interval := w.Interval / 10; clock.Sleep(ctx, interval); {
+		began := time.Now()
 		listed, err := w.applyRules(ctx, newPatientCluster(w.Cluster))
 		w.note(ctx, "retention", err)
-		interval = max(w.Interval, min(pauseFactor*listed, longestInterval))
+		interval = w.pauseAfter(time.Since(began), listed)
 	}
+}
+
+// pauseAfter counts the time that a pass has spent on checks and deletions as part of its pause from listing.
+func (w *Worker) pauseAfter(took, listed time.Duration) time.Duration {
+	return max(w.Interval, min(pauseFactor*listed-(took-listed), longestInterval))
 }
 
 // ApplyRules makes one pass over each of this shard's namespaces that has a rule.

@@ -72,3 +72,12 @@ func TestARuleIsAppliedAlthoughEveryOtherCallFails(t *testing.T) {
 		}
 	})
 }
+
+func TestAPassThatDeletesMuchNeedsNoLongPause(t *testing.T) {
+	w := Worker{Interval: time.Second}
+	for _, c := range []struct{ took, listed, want time.Duration }{{5, 5, 20}, {15, 5, 10}, {60, 5, 1}} {
+		if got := w.pauseAfter(c.took*time.Second, c.listed*time.Second); got != c.want*time.Second {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
