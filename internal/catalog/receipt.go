@@ -91,12 +91,21 @@ func restorable(v *schema.View, s *schema.State, id ids.Hold) bool {
 // MayRestore reports whether a hold that has no row may come back with this layer in its chain. A lost layer never comes back (L3).
 func (c Committed) MayRestore(id ids.Hold, layer ids.Layer) bool {
 	state := c.State()
+	return mayRestore(c.View, &state, id, layer)
+}
+
+// MayRestore is as for Committed.
+func (tx *Tx) MayRestore(id ids.Hold, layer ids.Layer) bool {
+	return mayRestore(&tx.View, tx.State, id, layer)
+}
+
+func mayRestore(v *schema.View, state *schema.State, id ids.Hold, layer ids.Layer) bool {
 	// A request reads its cited holds before it waits for the shard to serve. Until then, the extent of a doubt is not known.
 	if state.Serving() != nil {
 		return true
 	}
-	layerIsLost := layer.Shard == id.Shard && lostInThisDoubt(c.View, &state, layer.Serial)
-	return !layerIsLost && restorable(c.View, &state, id)
+	layerIsLost := layer.Shard == id.Shard && lostInThisDoubt(v, state, layer.Serial)
+	return !layerIsLost && restorable(v, state, id)
 }
 
 // bar keeps a late copy of its receipt from bringing back a hold that has ended (H4).

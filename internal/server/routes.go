@@ -57,6 +57,8 @@ func shardOf(request any) (uint32, error) {
 		return req.Shard, nil
 	case *api.LookUpSourceRequest:
 		return shardNamed("source", req.Source)
+	case *api.LookUpHoldRequest:
+		return shardNamed("cited_holds", req.Hold)
 	case *api.ConfirmSandboxRequest:
 		return shardNamed("sandbox", req.Sandbox)
 	case *api.CloseSandboxRequest:
@@ -241,7 +243,7 @@ func (c calls) ReportLosses(ctx context.Context, req *api.ReportLossesRequest) (
 }
 
 func (c calls) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
-	return via((*Local).LookUpHold, (*peer).LookUpHold).byID(ctx, c, "cited_holds", req.Hold, req)
+	return via((*Local).LookUpHold, (*peer).LookUpHold).routed(ctx, c, req)
 }
 
 func (c calls) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {

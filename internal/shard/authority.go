@@ -140,10 +140,26 @@ func (l lookUps) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api
 
 // LookUpHold tells another shard, or a node's guard, about a hold that a request cites.
 func (s *Shard) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
-	return lookAtHolds(ctx, s, func(view catalog.Committed) (*api.LookUpHoldResponse, error) { return readCited(view, req) })
+	return run[*api.LookUpHoldResponse](ctx, s, s.newCitedHoldCall(req))
 }
 
-func readCited(view catalog.Committed, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
+// newCitedHoldCall reads in the arbiter's order, which takes one commit. Each child of a popular template on another shard waits for it.
+func (s *Shard) newCitedHoldCall(req *api.LookUpHoldRequest) Call {
+	return s.plainCall(nil, func(tx *catalog.Tx) (proto.Message, error) {
+		tx.AllowEarly() // It shows only a hold (W2).
+		return readCited(tx, req)
+	})
+}
+
+// holdRows are a decision's rows, or the committed ones.
+type holdRows interface {
+	LiveHold(ids.Hold) (schema.Hold, bool)
+	MayRestore(ids.Hold, ids.Layer) bool
+	Chain(ids.Layer) []schema.Entry
+	Err() error
+}
+
+func readCited(view holdRows, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
 	id, err := ids.ParseHold(req.Hold)
 	if err != nil {
 		return nil, api.Errorf(api.InvalidArgument, "cited_holds: %v", err)

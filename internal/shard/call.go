@@ -57,6 +57,8 @@ func (s *Shard) NewCall(request proto.Message) Call {
 		if !req.ForPin {
 			return s.newSourceCall(req)
 		}
+	case *api.LookUpHoldRequest:
+		return s.newCitedHoldCall(req)
 	case *api.ConfirmSandboxRequest:
 		return s.newConfirmCall(req)
 	case *api.CloseSandboxRequest:
