@@ -8,12 +8,12 @@ import { NodeEndpoint } from "./endpoint.js";
 import { ConfigurationError, hasReason } from "./errors.js";
 import { type GrantOptions, signGrant, splitKey } from "./grants.js";
 import { Hosts } from "./hosts.js";
-import { HotSnapshots } from "./hot.js";
 import { named, pageSize, pages } from "./listing.js";
 import type * as messages from "./messages.js";
 import { RemoteAgent, RemoteEndpoint } from "./remote.js";
 import { Sandboxes } from "./sandboxes.js";
 import { AccessService, RepositoryService, SandboxService, TenantService } from "./services.js";
+import { Spreader } from "./spread.js";
 import { newToken } from "./tokens.js";
 import { type CallOptions, type TokenOptions, Transport } from "./transport.js";
 
@@ -93,7 +93,7 @@ export class Cluster {
   readonly sandboxes: Sandboxes;
   readonly hosts: Hosts;
   readonly #transport: Transport;
-  readonly #hot: HotSnapshots;
+  readonly #spreader: Spreader;
   readonly #apiKey: string | undefined;
   readonly #authority: string | undefined;
 
@@ -115,7 +115,7 @@ export class Cluster {
     const { earlyAnswers = false } = options;
     this.#transport = new Transport(endpoints, { timeoutMs, tryTimeoutMs: 2000, maxAbsenceMs: Infinity, maxInFlight: 64, earlyAnswers });
     this.repository = new RepositoryService(this.#transport);
-    this.#hot = new HotSnapshots(this.repository);
+    this.#spreader = new Spreader(this.repository);
     this.tenants = new TenantService(this.#transport);
     this.access = new AccessService(this.#transport);
     this.sandboxes = new Sandboxes(new SandboxService(this.#transport), (snapshot, call) => this.resolve(snapshot, call));
@@ -369,6 +369,11 @@ export class Cluster {
     }
   }
 
+  /** Returns a token that names a shard, for a bare AddLayers of a new chain or of a popular parent's child. That saves a write to the bucket. */
+  tokenToSpread(): Promise<string> {
+    return this.#spreader.tokenForAnyShard();
+  }
+
   // Grants and API keys
 
   /** It is the function signGrant with this client's key. It makes a call only to resolve a name, or to spread a hot snapshot's pins. */
@@ -377,7 +382,7 @@ export class Cluster {
     const snapshot = options.snapshot && (await this.resolve(options.snapshot, options));
     const sandbox = typeof options.sandbox === "string" ? await this.sandboxes.get(options.sandbox, options) : options.sandbox;
     const source = options.source && (await this.sandboxes.sourceId(options.source, options));
-    const token = options.token ?? (snapshot ? await this.#hot.tokenToGrant(snapshot) : undefined);
+    const token = options.token ?? (snapshot ? await this.#spreader.tokenToGrant(snapshot) : undefined);
     return signGrant(this.#apiKey, { ...options, snapshot, sandbox, source, token });
   }
 

@@ -18,10 +18,10 @@ from ._codec import Message, milliseconds, present
 from ._endpoint import NodeEndpoint
 from ._failure import ConfigurationError, TidemarkError
 from ._hosts import Hosts
-from ._hot import HotSnapshots
 from ._listing import PAGE_SIZE, named, pages
 from ._remote import RemoteAgent, RemoteEndpoint
 from ._sandboxes import Sandboxes
+from ._spread import Spreader
 from ._tokens import new_token, time_of_token
 from ._transport import Transport
 from .errors import NotFoundError, SnapshotDeletedError, TokenExpiredError
@@ -79,7 +79,7 @@ class Cluster:
         endpoints = [NodeEndpoint(url, tls, api_key) for url in urls]
         self._transport = Transport(endpoints, timeout, try_timeout=_TRY_TIMEOUT, max_in_flight=_MAX_IN_FLIGHT, early_answers=early_answers)
         self.repository = services.RepositoryService(self._transport)
-        self._hot = HotSnapshots(self.repository)
+        self._spreader = Spreader(self.repository)
         self.tenants = services.TenantService(self._transport)
         self.access = services.AccessService(self._transport)
         self.sandboxes = Sandboxes(services.SandboxService(self._transport), self.resolve)
@@ -332,6 +332,10 @@ class Cluster:
             if error.reason != "permission_denied":
                 raise
 
+    def token_to_spread(self) -> str:
+        """Returns a token that names a shard, for a bare AddLayers of a new chain or of a popular parent's child. That saves a write to the bucket."""
+        return self._spreader.token_for_any_shard()
+
     # Grants and API keys
 
     def sign_grant(
@@ -356,7 +360,7 @@ class Cluster:
             raise ConfigurationError("signing a grant takes an API key; give api_key, or set TIDEMARK_API_KEY")
         snapshot = snapshot and self.resolve(snapshot)
         if snapshot and not token:
-            token = self._hot.token_to_grant(snapshot)
+            token = self._spreader.token_to_grant(snapshot)
         return _grants.sign_grant(
             self._api_key,
             host,

@@ -1,4 +1,4 @@
-"""Spreads the pins of a snapshot that is granted very often over the shards, by tokens that name them."""
+"""Spreads new layers, and the pins of a snapshot that is granted very often, over the shards by tokens that name them."""
 
 import random
 import threading
@@ -11,11 +11,11 @@ from ._tokens import new_token, new_token_for
 
 # A snapshot is hot while it is granted this many times a second.
 _MANY_GRANTS = 100
-# A pin that names a dead shard has to wait for it, so the list of those that are well is used only for so long.
+# A request that names a dead shard has to wait for it, so the list of those that are well is used only for so long.
 _SHARDS_LAST = 0.25
 
 
-class HotSnapshots:
+class Spreader:
     def __init__(self, repository: services.RepositoryService) -> None:
         self._repository = repository
         self._lock = threading.Lock()
@@ -26,7 +26,10 @@ class HotSnapshots:
         self._asked = 0.0
 
     def token_to_grant(self, snapshot: str) -> str:
-        shards = self._open_shards() if self._count(snapshot) >= _MANY_GRANTS else []
+        return self.token_for_any_shard() if self._count(snapshot) >= _MANY_GRANTS else new_token()
+
+    def token_for_any_shard(self) -> str:
+        shards = self._open_shards()
         return new_token_for(random.choice(shards)) if shards else new_token()
 
     def _count(self, snapshot: str) -> int:
@@ -51,6 +54,6 @@ class HotSnapshots:
         request = messages.GetTopologyRequest(brief=True, list_open_shards=True)
         try:
             self._shards = list(self._repository.get_topology(request, timeout=_SHARDS_LAST).open_shards)
-        except TidemarkError:  # The grant is as good with a token that names no shard.
+        except TidemarkError:  # The request works too with a token that names no shard.
             self._shards = []
         return self._shards

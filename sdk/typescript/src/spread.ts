@@ -4,11 +4,11 @@ import { newToken, newTokenFor } from "./tokens.js";
 
 // A snapshot is hot while it is granted this many times a second.
 const manyGrants = 100;
-// A pin that names a dead shard has to wait for it, so the list of those that are well is used only for so long.
+// A request that names a dead shard has to wait for it, so the list of those that are well is used only for so long.
 const shardsLastMs = 250;
 
-/** Spreads the pins of a snapshot that is granted very often over the shards, by tokens that name them. */
-export class HotSnapshots {
+/** Spreads new layers, and the pins of a snapshot that is granted very often, over the shards by tokens that name them. */
+export class Spreader {
   readonly #repository: RepositoryService;
   #second = 0;
   #grants = new Map<string, number>();
@@ -21,7 +21,11 @@ export class HotSnapshots {
   }
 
   async tokenToGrant(snapshot: string): Promise<string> {
-    const shards = this.#count(snapshot) >= manyGrants ? await this.#openShards() : [];
+    return this.#count(snapshot) >= manyGrants ? this.tokenForAnyShard() : newToken();
+  }
+
+  async tokenForAnyShard(): Promise<string> {
+    const shards = await this.#openShards();
     const shard = shards[Math.floor(Math.random() * shards.length)];
     return shard === undefined ? newToken() : newTokenFor(shard);
   }
@@ -51,7 +55,7 @@ export class HotSnapshots {
     try {
       return (await this.#repository.getTopology({ brief: true, listOpenShards: true }, { timeoutMs: shardsLastMs })).openShards ?? [];
     } catch (error) {
-      if (error instanceof TidemarkError) return []; // The grant is as good with a token that names no shard.
+      if (error instanceof TidemarkError) return []; // The request works too with a token that names no shard.
       throw error;
     }
   }
