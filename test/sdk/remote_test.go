@@ -26,7 +26,7 @@ from tidemark import Cluster, ConfigurationError, TidemarkError
 
 cluster, address, snapshot = Cluster(), sys.argv[1], sys.argv[2]
 host = cluster.agent(f"https://vm-17@{address}")
-volume = host.create_volume("ml@python", {"disk": 1}, grant=cluster.sign_grant(host.host, namespace="ml"))
+volume = host.create_volume("ml@python-files", {"disk": 1}, grant=cluster.sign_grant(host.host, namespace="ml"))
 for call in [
     lambda: cluster.agent(f"http://vm-17@{address}"),
     lambda: cluster.agent(f"https://vm-18@{address}").list_volumes(),
@@ -51,7 +51,7 @@ import { Cluster, ConfigurationError } from "tidemark";
 
 const [cluster, address, snapshot] = [new Cluster(), ...process.argv.slice(1)];
 const host = cluster.agent("https://vm-17@" + address);
-const volume = await host.createVolume("ml@node", { files: { disk: 1 }, grant: await cluster.signGrant({ host: host.host, namespace: "ml" }) });
+const volume = await host.createVolume("ml@node-files", { files: { disk: 1 }, grant: await cluster.signGrant({ host: host.host, namespace: "ml" }) });
 for (const call of [
   () => cluster.agent("http://vm-17@" + address),
   () => cluster.agent("https://vm-18@" + address).listVolumes(),
