@@ -52,6 +52,7 @@ type Local struct {
 	shard.Names
 	shard.Deletions
 	shard.Fences
+	shard.Sandboxes
 	Loop       *arbiter.Loop
 	Collector  *collector.Collector
 	Scrubber   *collector.Scrubber

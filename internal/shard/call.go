@@ -55,18 +55,18 @@ func (s *Shard) NewCall(request proto.Message) Call {
 		return &openNewCall{s: s, req: req.GetRequest(), anchors: req.Anchors}
 	case *api.LookUpSourceRequest:
 		if !req.ForPin {
-			return s.newSourceCall(req)
+			return s.Sandboxes().newSourceCall(req)
 		}
 	case *api.LookUpHoldRequest:
 		return s.newCitedHoldCall(req)
 	case *api.ConfirmSandboxRequest:
-		return s.newConfirmCall(req)
+		return s.Sandboxes().newConfirmCall(req)
 	case *api.CloseSandboxRequest:
-		return s.newCloseCall(req)
+		return s.Sandboxes().newCloseCall(req)
 	case *api.GetSandboxRequest:
-		return s.newGetSandboxCall(req)
+		return s.Sandboxes().newGetSandboxCall(req)
 	case *api.DeleteSandboxRequest:
-		return s.newDeleteSandboxCall(req)
+		return s.Sandboxes().newDeleteSandboxCall(req)
 	case *api.GetNameRequest:
 		return &getNameCall{s: s, name: req.Name}
 	case *api.ReleaseRequest:

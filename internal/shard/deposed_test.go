@@ -54,7 +54,7 @@ func TestAnswersThatOthersActOnWaitEvenIfTheyWriteNothing(t *testing.T) {
 			_, _ = s.Names().PrepareSnapshot(ctx, &api.Intent{Snapshot: ids.Snapshot{Serial: ofLaterGroup}.String(), Intent: 1})
 		},
 		"FindVacantNames": func(s earlyShard) {
-			must(s.FindVacantNames(ctx, &api.FindVacantNamesRequest{Names: []string{"acme/box"}}))
+			must(s.Sandboxes().FindVacantNames(ctx, &api.FindVacantNamesRequest{Names: []string{"acme/box"}}))
 		},
 		"ReleaseLink": func(s earlyShard) {
 			must(s.ReleaseLink(ctx, &api.ReleaseLinkRequest{Hold: ids.Hold{Serial: ofLaterGroup}.String()}))

@@ -78,7 +78,7 @@ func (a alone) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentR
 }
 
 func (a alone) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
-	reply, err := a.s.LookUpSource(ctx, req)
+	reply, err := a.s.Sandboxes().LookUpSource(ctx, req)
 	return reply, Explain(err)
 }
 
@@ -105,7 +105,7 @@ func newShard(ctx context.Context) (*Shard, []proto.Message) {
 	named := must(s.Publish(ctx, &api.PublishRequest{Token: token(4), Holder: holder, Head: hold.Layer, Labels: map[string]string{"a": "b"}})).Snapshot.Id
 	must(s.Names().SetName(ctx, &api.SetNameRequest{Token: token(5), Name: "a:b", Snapshot: named}))
 	creation := &api.CreateSandboxRequest{Token: token(20), Name: "default/box", Source: snapshot}
-	box := must(s.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Request: creation, Anchors: 1})).Sandbox
+	box := must(s.Sandboxes().PlaceSandbox(ctx, &api.PlaceSandboxRequest{Request: creation, Anchors: 1})).Sandbox
 	return s, []proto.Message{
 		&api.PinRequest{Token: token(3), Holder: holder, Target: &api.PinRequest_Sandbox{Sandbox: box.Id}},
 		&api.PublishRequest{Token: token(3), Holder: holder, Head: hold.Layer, Checkpoint: &api.SandboxCheckpoint{Sandbox: box.Id}},
@@ -155,15 +155,15 @@ func FuzzRequests(f *testing.F) {
 		try(t, data, s.GetLayer)
 		try(t, data, s.GetSnapshot)
 		try(t, data, s.Names().GetName)
-		try(t, data, s.GetSandbox)
-		try(t, data, s.ListShardSandboxes)
-		try(t, data, s.ListCheckpoints)
-		try(t, data, s.ConfirmSandbox)
-		try(t, data, s.CloseSandbox)
-		try(t, data, s.RollBackSandbox)
-		try(t, data, s.SetSandboxExpiry)
-		try(t, data, s.DeleteSandbox)
-		try(t, data, s.UndeleteSandbox)
+		try(t, data, s.Sandboxes().GetSandbox)
+		try(t, data, s.Sandboxes().ListShardSandboxes)
+		try(t, data, s.Sandboxes().ListCheckpoints)
+		try(t, data, s.Sandboxes().ConfirmSandbox)
+		try(t, data, s.Sandboxes().CloseSandbox)
+		try(t, data, s.Sandboxes().RollBackSandbox)
+		try(t, data, s.Sandboxes().SetSandboxExpiry)
+		try(t, data, s.Sandboxes().DeleteSandbox)
+		try(t, data, s.Sandboxes().UndeleteSandbox)
 		try(t, data, s.Names().ListNames)
 		try(t, data, s.BeginChange)
 		try(t, data, s.Names().SetName)

@@ -12,6 +12,9 @@ type Deletions struct{ s *Shard }
 // Fences ends holders, and tells every shard (I9).
 type Fences struct{ s *Shard }
 
+// Sandboxes creates, opens, closes, reads and deletes sandboxes (I18).
+type Sandboxes struct{ s *Shard }
+
 // Names returns the part of the shard that deals with names.
 func (s *Shard) Names() Names { return Names{s} }
 
@@ -20,3 +23,6 @@ func (s *Shard) Deletions() Deletions { return Deletions{s} }
 
 // Fences returns the part of the shard that fences and retires holders.
 func (s *Shard) Fences() Fences { return Fences{s} }
+
+// Sandboxes returns the part of the shard that deals with sandboxes.
+func (s *Shard) Sandboxes() Sandboxes { return Sandboxes{s} }

@@ -34,7 +34,7 @@ func TestAnInterimHoldIsSettledWithItsLinkAndEndsWithItsOpen(t *testing.T) {
 	loseLinksHold := p.remember(0)
 	open.Request.Ticket = p.ticket()
 	open.Request.EarlyHold = true
-	interim := must(p.shards[1].OpenNewSandbox(ctx, open))
+	interim := must(p.shards[1].Sandboxes().OpenNewSandbox(ctx, open))
 	progress := interim.Hold.GetSettlement().GetProgress()
 	if interim.Opened != nil || interim.Hold.Layer != head || len(progress) != 2 || progress[1].Awaits == 0 {
 		t.Fatalf("the early answer is %v", interim)
@@ -47,7 +47,7 @@ func TestAnInterimHoldIsSettledWithItsLinkAndEndsWithItsOpen(t *testing.T) {
 	}
 
 	open.Request.EarlyHold = false
-	opened := must(p.shards[1].OpenNewSandbox(ctx, open))
+	opened := must(p.shards[1].Sandboxes().OpenNewSandbox(ctx, open))
 	if holds := p.state(1).Counts.Holds; holds != 1 || opened.Hold.Id == interim.Hold.Id {
 		t.Errorf("the open has %v, and its shard %d holds", opened.Hold, holds)
 	}
@@ -71,7 +71,7 @@ func TestOnlyAPopularTemplatesLinkLingers(t *testing.T) {
 		return found
 	}
 	live := func() {
-		opened := must(own.OpenNewSandbox(ctx, p.forking(template)))
+		opened := must(own.Sandboxes().OpenNewSandbox(ctx, p.forking(template)))
 		p.do(1, func(tx *catalog.Tx) {
 			box, _ := tx.Sandbox(must(ids.ParseSandbox(opened.Opened.Id)).Serial)
 			tx.DropBase(&box)

@@ -29,9 +29,9 @@ func TestNoAnswerShowsAPlaceThatTheBucketLacks(t *testing.T) {
 	ticket := s.takeTicket()
 	var opened *api.OpenedSandbox
 	open := func() { opened = must(s.Pin(ctx, s.opening(ticket))).Opened }
-	get := func() { must(s.GetSandbox(ctx, &api.GetSandboxRequest{Sandbox: s.box.String()})) }
+	get := func() { must(s.Sandboxes().GetSandbox(ctx, &api.GetSandboxRequest{Sandbox: s.box.String()})) }
 	shut := func() {
-		must(s.CloseSandbox(ctx, &api.CloseSandboxRequest{Sandbox: opened.Id, Generation: opened.Generation, Holder: s.holder, Ticket: ticket}))
+		must(s.Sandboxes().CloseSandbox(ctx, &api.CloseSandboxRequest{Sandbox: opened.Id, Generation: opened.Generation, Holder: s.holder, Ticket: ticket}))
 	}
 	for i, change := range []func(){open, shut} {
 		name := []string{"open", "close"}[i]
@@ -53,7 +53,7 @@ func TestAnAnsweredOpenStaysPromisedInADoubt(t *testing.T) {
 	s.ship()
 	s.beginDoubt()
 	opened := must(s.Pin(ctx, s.opening(nil))).Opened
-	confirmed := must(s.ConfirmSandbox(ctx, &api.ConfirmSandboxRequest{Sandbox: opened.Id, Generation: opened.Generation, Holder: s.holder}))
+	confirmed := must(s.Sandboxes().ConfirmSandbox(ctx, &api.ConfirmSandboxRequest{Sandbox: opened.Id, Generation: opened.Generation, Holder: s.holder}))
 	if opened.Provisional || confirmed.Provisional {
 		t.Errorf("the writer must wait for every silent host: %v, %v", opened, confirmed)
 	}

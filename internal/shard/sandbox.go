@@ -55,15 +55,15 @@ type sandboxChange interface {
 type sandboxRule = func(*catalog.Tx, sandbox.Change) (schema.Sandbox, error)
 
 // changeSandbox completes a form with the fields that all changes have, and decides the change.
-func (s *Shard) changeSandbox(ctx context.Context, f *form, req sandboxChange, rule sandboxRule) (*api.SandboxResponse, error) {
-	return run[*api.SandboxResponse](ctx, s, s.newChangeCall(f, req, rule))
+func (sb Sandboxes) changeSandbox(ctx context.Context, f *form, req sandboxChange, rule sandboxRule) (*api.SandboxResponse, error) {
+	return run[*api.SandboxResponse](ctx, sb.s, sb.newChangeCall(f, req, rule))
 }
 
-func (s *Shard) newChangeCall(f *form, req sandboxChange, rule sandboxRule) Call {
+func (sb Sandboxes) newChangeCall(f *form, req sandboxChange, rule sandboxRule) Call {
 	change := sandbox.Change{Sandbox: field(f, "sandbox", req.GetSandbox(), ids.ParseSandbox), Access: writeAccess(req.GetCaller())}
 	change.Request = f.fingerprint(req.GetToken())
 	actor := actorOf(req.GetCaller())
-	return s.sandboxCall(f.err, func(tx *catalog.Tx) (*api.Sandbox, error) {
+	return sb.sandboxCall(f.err, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		tx.Actor = actor
 		box, err := rule(tx, change)
 		return sandboxReply(&tx.View, box), err
@@ -71,58 +71,58 @@ func (s *Shard) newChangeCall(f *form, req sandboxChange, rule sandboxRule) Call
 }
 
 // sandboxCall returns a call whose decision shows a sandbox.
-func (s *Shard) sandboxCall(invalid error, show func(*catalog.Tx) (*api.Sandbox, error)) Call {
-	call := s.plainCall(invalid, func(tx *catalog.Tx) (proto.Message, error) {
+func (sb Sandboxes) sandboxCall(invalid error, show func(*catalog.Tx) (*api.Sandbox, error)) Call {
+	call := sb.s.plainCall(invalid, func(tx *catalog.Tx) (proto.Message, error) {
 		box, err := show(tx)
 		return &api.SandboxResponse{Sandbox: box}, err
 	})
-	call.finish = func(reply proto.Message) { s.withWriterHost(reply.(*api.SandboxResponse).Sandbox) }
+	call.finish = func(reply proto.Message) { sb.withWriterHost(reply.(*api.SandboxResponse).Sandbox) }
 	return call
 }
 
 // RollBackSandbox makes an earlier checkpoint's layers the head.
-func (s *Shard) RollBackSandbox(ctx context.Context, req *api.RollBackSandboxRequest) (*api.SandboxResponse, error) {
+func (sb Sandboxes) RollBackSandbox(ctx context.Context, req *api.RollBackSandboxRequest) (*api.SandboxResponse, error) {
 	f := newForm("roll back")
 	expected := sandbox.Expected{Generation: f.number(req.ExpectedGeneration), Sequence: f.number(req.ExpectedSequence)}
 	to := f.number(req.ToSequence)
 	if to == 0 {
 		f.reject("to_sequence", "give the number of a checkpoint; the first is 1")
 	}
-	others := s.askAboutCheckpoint(ctx, req.Sandbox, to)
-	return s.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
+	others := sb.askAboutCheckpoint(ctx, req.Sandbox, to)
+	return sb.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
 		return sandbox.RollBack(tx, change, expected, to, others)
 	})
 }
 
 // askAboutCheckpoint asks the other shards about a checkpoint's chain, as a publish does. If there is no such checkpoint, the decision says so.
-func (s *Shard) askAboutCheckpoint(ctx context.Context, box string, sequence uint64) catalog.Hearsay {
-	others := catalog.Hearsay{LostElsewhere: s.reportedLost}
+func (sb Sandboxes) askAboutCheckpoint(ctx context.Context, box string, sequence uint64) catalog.Hearsay {
+	others := catalog.Hearsay{LostElsewhere: sb.s.reportedLost}
 	id, err := ids.ParseSandbox(box)
 	if err != nil {
 		return others
 	}
-	if checkpoint, err := sandbox.CheckpointAt(s.Arbiter.Committed().View, id, sequence); err == nil {
-		others.SaidToBeLost = s.askAboutLosses(ctx, checkpoint.Head)
+	if checkpoint, err := sandbox.CheckpointAt(sb.s.Arbiter.Committed().View, id, sequence); err == nil {
+		others.SaidToBeLost = sb.s.askAboutLosses(ctx, checkpoint.Head)
 	}
 	return others
 }
 
 // SetSandboxExpiry changes the time after which a sandbox is deleted.
-func (s *Shard) SetSandboxExpiry(ctx context.Context, req *api.SetSandboxExpiryRequest) (*api.SandboxResponse, error) {
+func (sb Sandboxes) SetSandboxExpiry(ctx context.Context, req *api.SetSandboxExpiryRequest) (*api.SandboxResponse, error) {
 	f := newForm("expire sandbox")
 	f.number(uint64(req.ExpectedExpiryVersion))
 	ttl := f.lifetime("ttl_ms", req.TtlMs)
-	return s.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
+	return sb.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
 		return sandbox.SetExpiry(tx, change, req.ExpectedExpiryVersion, ttl)
 	})
 }
 
 // DeleteSandbox deletes a sandbox, or puts it in the trash.
-func (s *Shard) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) (*api.SandboxResponse, error) {
-	return run[*api.SandboxResponse](ctx, s, s.newDeleteSandboxCall(req))
+func (sb Sandboxes) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) (*api.SandboxResponse, error) {
+	return run[*api.SandboxResponse](ctx, sb.s, sb.newDeleteSandboxCall(req))
 }
 
-func (s *Shard) newDeleteSandboxCall(req *api.DeleteSandboxRequest) Call {
+func (sb Sandboxes) newDeleteSandboxCall(req *api.DeleteSandboxRequest) Call {
 	f := newForm("delete sandbox")
 	expected := sandbox.Expected{Generation: f.number(req.ExpectedGeneration), Sequence: f.number(req.ExpectedSequence)}
 	stay := f.stay(&api.DeleteSnapshotRequest{TrashForMs: req.TrashForMs, TrashMode: req.TrashMode})
@@ -131,30 +131,30 @@ func (s *Shard) newDeleteSandboxCall(req *api.DeleteSandboxRequest) Call {
 	if req.Undeletions != 0 { // Stored fingerprints lack it.
 		f.number(req.Undeletions)
 	}
-	return s.newChangeCall(f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
+	return sb.newChangeCall(f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
 		tx.Stay = stay
 		return sandbox.Delete(tx, change, expected, req.Undeletions, req.TrashMode == api.TrashMode_TRASH_MODE_PURGE)
 	})
 }
 
 // UndeleteSandbox takes a sandbox out of the trash.
-func (s *Shard) UndeleteSandbox(ctx context.Context, req *api.UndeleteSandboxRequest) (*api.SandboxResponse, error) {
+func (sb Sandboxes) UndeleteSandbox(ctx context.Context, req *api.UndeleteSandboxRequest) (*api.SandboxResponse, error) {
 	f := newForm("undelete sandbox")
 	generation := f.number(req.ExpectedGeneration)
-	return s.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
+	return sb.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
 		return sandbox.Undelete(tx, change, generation)
 	})
 }
 
 // GetSandbox reads a sandbox by its ID.
-func (s *Shard) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
-	return run[*api.SandboxResponse](ctx, s, s.newGetSandboxCall(req))
+func (sb Sandboxes) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
+	return run[*api.SandboxResponse](ctx, sb.s, sb.newGetSandboxCall(req))
 }
 
-func (s *Shard) newGetSandboxCall(req *api.GetSandboxRequest) Call {
+func (sb Sandboxes) newGetSandboxCall(req *api.GetSandboxRequest) Call {
 	f := newForm("get")
 	id := field(f, "sandbox", req.Sandbox, ids.ParseSandbox)
-	return s.sandboxCall(f.err, func(tx *catalog.Tx) (*api.Sandbox, error) {
+	return sb.sandboxCall(f.err, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		box, err := sandbox.Get(&tx.View, id, readAccess(req.Caller))
 		if req.OrGone && errors.Is(err, schema.UnknownSandbox) && tx.WasIssued(tx.State, id.Serial) {
 			tx.RestsOnItself() // Its caller may discard writes, so the deletion must be one that no recovery undoes.
@@ -175,10 +175,10 @@ func showSandbox(tx *catalog.Tx, box schema.Sandbox, err error) (*api.Sandbox, e
 }
 
 // ListShardSandboxes lists a namespace's sandboxes on this shard.
-func (s *Shard) ListShardSandboxes(ctx context.Context, shardReq *api.ListShardSandboxesRequest) (*api.ListSandboxesResponse, error) {
+func (sb Sandboxes) ListShardSandboxes(ctx context.Context, shardReq *api.ListShardSandboxesRequest) (*api.ListSandboxesResponse, error) {
 	req := shardReq.Request
 	if req.GetHost() != "" {
-		return s.listHostSandboxes(ctx, req)
+		return sb.listHostSandboxes(ctx, req)
 	}
 	f := newForm("list")
 	namespace := f.namespace(req.GetNamespace())
@@ -188,14 +188,14 @@ func (s *Shard) ListShardSandboxes(ctx context.Context, shardReq *api.ListShardS
 	if f.err != nil {
 		return nil, f.err
 	}
-	return look(ctx, s, func(view catalog.Committed) (*api.ListSandboxesResponse, error) {
+	return look(ctx, sb.s, func(view catalog.Committed) (*api.ListSandboxesResponse, error) {
 		reply := &api.ListSandboxesResponse{}
 		page, next := sandbox.Search(view.View, namespace, req.GetDeleted(), filter, after, size)
 		if next.Serial != 0 {
 			reply.NextPageToken = fmt.Sprintf("%d.%s", next.Serial, next.Own)
 		}
 		for _, box := range page {
-			reply.Sandboxes = append(reply.Sandboxes, s.withWriterHost(sizedSandboxReply(view.View, box)))
+			reply.Sandboxes = append(reply.Sandboxes, sb.withWriterHost(sizedSandboxReply(view.View, box)))
 		}
 		return reply, nil
 	})
@@ -216,7 +216,7 @@ func parsePageNumber(token string) (uint64, error) {
 }
 
 // ListCheckpoints lists a sandbox's checkpoints.
-func (s *Shard) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsRequest) (*api.ListSnapshotsResponse, error) {
+func (sb Sandboxes) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsRequest) (*api.ListSnapshotsResponse, error) {
 	f := newForm("list")
 	id := field(f, "sandbox", req.Sandbox, ids.ParseSandbox)
 	after := optional(f, "page_token", req.PageToken, parsePageNumber)
@@ -224,7 +224,7 @@ func (s *Shard) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsReq
 	if f.err != nil {
 		return nil, f.err
 	}
-	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
+	return look(ctx, sb.s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
 		state := view.State()
 		if _, err := sandbox.Get(view.View, id, readAccess(req.Caller)); err != nil {
 			return nil, err
@@ -236,7 +236,7 @@ func (s *Shard) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsReq
 		}
 		for _, checkpoint := range page {
 			listed := snapshotReply(checkpoint)
-			_, listed.Missing = s.findingIn(view.View, &state, checkpoint.Head)
+			_, listed.Missing = sb.s.findingIn(view.View, &state, checkpoint.Head)
 			reply.Snapshots = append(reply.Snapshots, listed)
 		}
 		return reply, nil
@@ -267,16 +267,16 @@ func sandboxReply(v *schema.View, box schema.Sandbox) *api.Sandbox {
 }
 
 // withWriterHost names the writer's host, if this node has heard of it.
-func (s *Shard) withWriterHost(box *api.Sandbox) *api.Sandbox {
-	if writer, none := ids.ParseHolder(box.Writer); none == nil && s.KnownHosts != nil {
-		box.WriterHost, _ = s.KnownHosts.Known(writer.Number)
+func (sb Sandboxes) withWriterHost(box *api.Sandbox) *api.Sandbox {
+	if writer, none := ids.ParseHolder(box.Writer); none == nil && sb.s.KnownHosts != nil {
+		box.WriterHost, _ = sb.s.KnownHosts.Known(writer.Number)
 	}
 	return box
 }
 
-func (s *Shard) sandboxResponse(box *api.Sandbox, err error) (*api.SandboxResponse, error) {
+func (sb Sandboxes) sandboxResponse(box *api.Sandbox, err error) (*api.SandboxResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &api.SandboxResponse{Sandbox: s.withWriterHost(box)}, nil
+	return &api.SandboxResponse{Sandbox: sb.withWriterHost(box)}, nil
 }

@@ -17,20 +17,20 @@ import (
 )
 
 // CountAnchors returns the number of anchors. Shard 0 fixes it when it is first asked, and the others keep a copy.
-func (s *Shard) CountAnchors(ctx context.Context, _ *api.CountAnchorsRequest) (*api.CountShardsResponse, error) {
-	count := int(sandbox.Anchors(s.Arbiter.Committed().View).Count)
-	if count != 0 && s.ID != 0 { // Shard 0 has answered with it, so it is final.
+func (sb Sandboxes) CountAnchors(ctx context.Context, _ *api.CountAnchorsRequest) (*api.CountShardsResponse, error) {
+	count := int(sandbox.Anchors(sb.s.Arbiter.Committed().View).Count)
+	if count != 0 && sb.s.ID != 0 { // Shard 0 has answered with it, so it is final.
 		return &api.CountShardsResponse{Shards: uint32(count)}, nil
 	}
-	if s.ID != 0 {
-		chosen, err := s.Peers.CountAnchors(ctx, &api.CountAnchorsRequest{})
+	if sb.s.ID != 0 {
+		chosen, err := sb.s.Peers.CountAnchors(ctx, &api.CountAnchorsRequest{})
 		if err != nil {
 			return nil, err
 		}
 		count = int(chosen.Shards)
 	}
-	return decide(ctx, s, early(func(tx *catalog.Tx) (*api.CountShardsResponse, error) {
-		if s.ID == 0 {
+	return decide(ctx, sb.s, early(func(tx *catalog.Tx) (*api.CountShardsResponse, error) {
+		if sb.s.ID == 0 {
 			sandbox.LearnAnchors(tx, policy.ShardsInUse(&tx.Tx))
 		} else {
 			sandbox.LearnAnchors(tx, count)
@@ -42,24 +42,24 @@ func (s *Shard) CountAnchors(ctx context.Context, _ *api.CountAnchorsRequest) (*
 }
 
 // FindSandbox reads a sandbox by its name.
-func (s *Shard) FindSandbox(ctx context.Context, req *api.FindSandboxRequest) (*api.SandboxResponse, error) {
+func (sb Sandboxes) FindSandbox(ctx context.Context, req *api.FindSandboxRequest) (*api.SandboxResponse, error) {
 	f := newForm("get")
 	name := field(f, "sandbox", req.Request.GetSandbox(), ids.ParseSandboxName)
 	if f.err != nil {
 		return nil, f.err
 	}
-	found, err := decide(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
+	found, err := decide(ctx, sb.s, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		box, err := sandbox.Find(&tx.View, name, readAccess(req.Request.Caller))
 		return showSandbox(tx, box, err)
 	})
 	if to, elsewhere := errors.AsType[sandbox.Elsewhere](err); elsewhere {
-		return s.Peers.FindSandbox(ctx, &api.FindSandboxRequest{Shard: uint32(to.Shard), Request: req.Request})
+		return sb.s.Peers.FindSandbox(ctx, &api.FindSandboxRequest{Shard: uint32(to.Shard), Request: req.Request})
 	}
-	return s.sandboxResponse(found, err)
+	return sb.sandboxResponse(found, err)
 }
 
 // PlaceSandbox creates a sandbox on this shard, or forwards the request to the shard that the catalog has chosen.
-func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxRequest) (*api.SandboxResponse, error) {
+func (sb Sandboxes) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxRequest) (*api.SandboxResponse, error) {
 	f := newForm("create sandbox")
 	req := placed.Request
 	name := field(f, "name", req.GetName(), ids.ParseSandboxName)
@@ -82,19 +82,19 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 	} else if placed.Source != nil {
 		creation.Source, creation.Denied = parseFoundSource(placed.Source, creation.IsFork(), readableBy(req.Caller))
 	} else if req.Source != "" { // A retry gets its first answer, whatever has become of the source (I8).
-		creation.Source, creation.Denied = s.askForSource(ctx, req.Source, creation.IsFork(), readableBy(req.Caller))
+		creation.Source, creation.Denied = sb.s.askForSource(ctx, req.Source, creation.IsFork(), readableBy(req.Caller))
 	}
 	noteGoneSource(&creation, source)
-	created, err := linking(ctx, s, firm, func(tx *catalog.Tx) (*api.Sandbox, error) {
+	created, err := linking(ctx, sb.s, firm, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		box, err := sandbox.Create(tx, creation, tx.LinkAnswer)
 		return sandboxReply(&tx.View, box), err
 	})
 	if to, elsewhere := errors.AsType[sandbox.Elsewhere](err); elsewhere {
-		return s.Peers.PlaceSandbox(ctx, &api.PlaceSandboxRequest{
+		return sb.s.Peers.PlaceSandbox(ctx, &api.PlaceSandboxRequest{
 			Shard: uint32(to.Shard), Request: req, Anchors: placed.Anchors, OnlyRetry: to.OnlyRetry, Source: placed.Source,
 		})
 	}
-	return s.sandboxResponse(created, err)
+	return sb.sandboxResponse(created, err)
 }
 
 func (f *form) anchors(count uint32) int {
@@ -189,35 +189,35 @@ func parseFoundSource(found *api.SandboxSource, isFork bool, mayRead func(namesp
 }
 
 // LookUpSource tells another shard what a new sandbox starts from.
-func (s *Shard) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
+func (sb Sandboxes) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
 	if !req.ForPin {
-		return run[*api.SandboxSource](ctx, s, s.newSourceCall(req))
+		return run[*api.SandboxSource](ctx, sb.s, sb.newSourceCall(req))
 	}
 	f := newForm("source")
 	id := field(f, "source", req.Source, parseSource)
 	if f.err != nil {
 		return nil, f.err
 	}
-	return s.lend(ctx, id.snapshot)
+	return sb.s.lend(ctx, id.snapshot)
 }
 
-func (s *Shard) newSourceCall(req *api.LookUpSourceRequest) Call {
+func (sb Sandboxes) newSourceCall(req *api.LookUpSourceRequest) Call {
 	f := newForm("source")
 	id := field(f, "source", req.Source, parseSource)
-	call := s.plainCall(f.err, func(tx *catalog.Tx) (proto.Message, error) {
+	call := sb.s.plainCall(f.err, func(tx *catalog.Tx) (proto.Message, error) {
 		source, err := id.read(&tx.View)
 		if refusal, refused := errors.AsType[schema.Refusal](err); refused {
 			return &api.SandboxSource{Namespace: source.Namespace, Refusal: uint32(refusal)}, nil
 		}
 		restOnSource(tx, id, source)
-		_, missing := s.findingIn(&tx.View, tx.State, source.Row)
+		_, missing := sb.s.findingIn(&tx.View, tx.State, source.Row)
 		return &api.SandboxSource{
 			Snapshot: source.Snapshot.String(), Layer: source.Layer.String(), WrappedKey: []byte(source.Key), Namespace: source.Namespace,
-			Missing: missing || s.reportedLost(&tx.View, source.Row),
-			Popular: id.snapshot.Serial != 0 && s.popularity.noteFork(id.snapshot),
+			Missing: missing || sb.s.reportedLost(&tx.View, source.Row),
+			Popular: id.snapshot.Serial != 0 && sb.s.popularity.noteFork(id.snapshot),
 		}, err
 	})
-	call.finish = func(reply proto.Message) { reply.(*api.SandboxSource).Group = s.Owner.Group() }
+	call.finish = func(reply proto.Message) { reply.(*api.SandboxSource).Group = sb.s.Owner.Group() }
 	return call
 }
 

@@ -24,7 +24,7 @@ type placedSandbox struct {
 }
 
 // listHostSandboxes lists the sandboxes of this shard that a host has opened and not closed.
-func (s *Shard) listHostSandboxes(ctx context.Context, req *api.ListSandboxesRequest) (*api.ListSandboxesResponse, error) {
+func (sb Sandboxes) listHostSandboxes(ctx context.Context, req *api.ListSandboxesRequest) (*api.ListSandboxesResponse, error) {
 	f := newForm("list")
 	f.text("host", req.Host, 1, maxName)
 	f.namespace(req.Namespace)
@@ -34,16 +34,16 @@ func (s *Shard) listHostSandboxes(ctx context.Context, req *api.ListSandboxesReq
 	if req.Deleted {
 		f.reject("deleted", "no sandbox in the trash is on a host")
 	}
-	if s.KnownHosts == nil {
+	if sb.s.KnownHosts == nil {
 		f.reject("host", "this node keeps no list of hosts")
 	}
 	if f.err != nil {
 		return nil, f.err
 	}
 	var next uint64
-	candidates, err := look(ctx, s, func(view catalog.Committed) (*[]placedSandbox, error) {
+	candidates, err := look(ctx, sb.s, func(view catalog.Committed) (*[]placedSandbox, error) {
 		var found []placedSandbox
-		found, next = s.findPlaced(view, req, filter, after)
+		found, next = sb.findPlaced(view, req, filter, after)
 		return &found, nil
 	})
 	if err != nil {
@@ -51,12 +51,12 @@ func (s *Shard) listHostSandboxes(ctx context.Context, req *api.ListSandboxesReq
 	}
 	reply := &api.ListSandboxesResponse{}
 	for _, box := range *candidates {
-		host, err := s.KnownHosts.Of(ctx, box.writer)
+		host, err := sb.s.KnownHosts.Of(ctx, box.writer)
 		if err != nil {
 			return nil, fmt.Errorf("asking shard 0 whose holder this is: %v", err)
 		}
 		if isOnHost(host, req.Host) {
-			reply.Sandboxes = append(reply.Sandboxes, s.withWriterHost(box.reply))
+			reply.Sandboxes = append(reply.Sandboxes, sb.withWriterHost(box.reply))
 		}
 		if len(reply.Sandboxes) == size {
 			next = box.serial
@@ -70,7 +70,7 @@ func (s *Shard) listHostSandboxes(ctx context.Context, req *api.ListSandboxesReq
 }
 
 // findPlaced also returns the sandboxes whose writers are too new for this node to know their hosts.
-func (s *Shard) findPlaced(view catalog.Committed, req *api.ListSandboxesRequest, filter sandbox.Filter, after uint64) (found []placedSandbox, next uint64) {
+func (sb Sandboxes) findPlaced(view catalog.Committed, req *api.ListSandboxesRequest, filter sandbox.Filter, after uint64) (found []placedSandbox, next uint64) {
 	placed, next := sandbox.Placed(view.View, after, sandboxesPerSearch, readAccess(req.Caller))
 	for _, box := range placed {
 		isElsewhere := req.Namespace != "" && box.Name.Namespace != req.Namespace
@@ -78,7 +78,7 @@ func (s *Shard) findPlaced(view catalog.Committed, req *api.ListSandboxesRequest
 			continue
 		}
 		writer, _ := ids.ParseHolder(box.Writer) // The catalog has written it.
-		if host, known := s.KnownHosts.Known(writer.Number); !known || isOnHost(host, req.Host) {
+		if host, known := sb.s.KnownHosts.Known(writer.Number); !known || isOnHost(host, req.Host) {
 			found = append(found, placedSandbox{sizedSandboxReply(view.View, box), box.ID.Serial, writer.Number})
 		}
 	}

@@ -59,7 +59,7 @@ func TestAHostsSandboxesAreFoundAmongMany(t *testing.T) {
 	found := 0
 	req := &api.ListSandboxesRequest{Host: "vm-1"}
 	for more := true; more; more = req.PageToken != "" {
-		page := must(p.shards[1].ListShardSandboxes(t.Context(), &api.ListShardSandboxesRequest{Shard: 1, Request: req}))
+		page := must(p.shards[1].Sandboxes().ListShardSandboxes(t.Context(), &api.ListShardSandboxesRequest{Shard: 1, Request: req}))
 		found += len(page.Sandboxes)
 		req.PageToken = page.NextPageToken
 	}

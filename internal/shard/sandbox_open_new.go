@@ -15,8 +15,8 @@ import (
 )
 
 // OpenNewSandbox creates a sandbox and opens it, on this shard or on the one that the catalog has chosen.
-func (s *Shard) OpenNewSandbox(ctx context.Context, placed *api.OpenNewSandboxRequest) (*api.PinResponse, error) {
-	return run[*api.PinResponse](ctx, s, s.NewCall(placed))
+func (sb Sandboxes) OpenNewSandbox(ctx context.Context, placed *api.OpenNewSandboxRequest) (*api.PinResponse, error) {
+	return run[*api.PinResponse](ctx, sb.s, sb.s.NewCall(placed))
 }
 
 type openNewCall struct {
@@ -37,7 +37,7 @@ type openNewCall struct {
 
 func (c *openNewCall) Prepare(ctx context.Context) (err error) {
 	s, req := c.s, c.req
-	c.creation, c.source, err = s.parseOpenNew(req, c.anchors)
+	c.creation, c.source, err = s.Sandboxes().parseOpenNew(req, c.anchors)
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (c *openNewCall) Prepare(ctx context.Context) (err error) {
 	}
 	permit, mayRead, denied := s.Grants.OpenNewSandbox(req, c.creation.Name.Namespace)
 	c.mayRead = mayRead
-	c.earlyHold = s.mayHoldEarly(req)
+	c.earlyHold = s.Sandboxes().mayHoldEarly(req)
 	applyPermit(&c.creation.Request, permit, denied)
 	c.turn, err = s.Admission.admit(ctx, req.Caller, permit, denied)
 	if err != nil {
@@ -127,7 +127,7 @@ func (c *openNewCall) Reply(ctx context.Context, decided error) (proto.Message, 
 		awaitLink(reply.Hold, c.opened.Hold.Linked, c.opened.EarlyLink)
 		return reply, nil
 	}
-	reply.Opened = c.s.openedReply(c.req, c.opened)
+	reply.Opened = c.s.Sandboxes().openedReply(c.req, c.opened)
 	reply.Opened.Anchors = c.anchors
 	return reply, nil
 }
@@ -139,7 +139,7 @@ func (c *openNewCall) End() {
 	c.turn.end()
 }
 
-func (s *Shard) parseOpenNew(req *api.PinRequest, anchors uint32) (creation sandbox.Creation, source sourceID, err error) {
+func (sb Sandboxes) parseOpenNew(req *api.PinRequest, anchors uint32) (creation sandbox.Creation, source sourceID, err error) {
 	f := newForm("open new")
 	asked := req.GetNewSandbox()
 	creation.Name = field(f, "new_sandbox.name", asked.GetName(), ids.ParseSandboxName)
@@ -154,7 +154,7 @@ func (s *Shard) parseOpenNew(req *api.PinRequest, anchors uint32) (creation sand
 	if f.err != nil {
 		return creation, source, f.err
 	}
-	creation.SameMachine = s.sameMachineAs(creation.Holder, req.Grant)
-	creation.Caller, err = s.callerOf(creation.Holder.Number, req)
+	creation.SameMachine = sb.s.sameMachineAs(creation.Holder, req.Grant)
+	creation.Caller, err = sb.s.callerOf(creation.Holder.Number, req)
 	return creation, source, err
 }

@@ -24,20 +24,20 @@ const (
 )
 
 // SandboxTasks returns the background work for sandboxes. The function now returns a time that several nodes' clocks have reached.
-func (s *Shard) SandboxTasks(now func(context.Context) (int64, error), tokenWindow time.Duration) []task.Task {
+func (sb Sandboxes) SandboxTasks(now func(context.Context) (int64, error), tokenWindow time.Duration) []task.Task {
 	var due sandbox.Due
 	var pointer string
 	return []task.Task{
 		{Name: "expire and purge sandboxes", Step: func(ctx context.Context) (_ time.Duration, err error) {
-			due, err = s.tidySandboxes(ctx, due, now, tokenWindow)
+			due, err = sb.tidySandboxes(ctx, due, now, tokenWindow)
 			if due == (sandbox.Due{}) {
 				return task.Idle(ctx, tidyEvery), err
 			}
 			return 0, err
 		}},
-		{Name: "drop abandoned intents of checkpoints", Step: s.dropAbandonedIntents},
+		{Name: "drop abandoned intents of checkpoints", Step: sb.s.dropAbandonedIntents},
 		{Name: "drop the pointers to deleted sandboxes", Step: func(ctx context.Context) (_ time.Duration, err error) {
-			pointer, err = s.dropPointers(ctx, pointer)
+			pointer, err = sb.dropPointers(ctx, pointer)
 			if pointer == "" {
 				return task.Idle(ctx, pointerPagesEvery), err
 			}
@@ -47,8 +47,8 @@ func (s *Shard) SandboxTasks(now func(context.Context) (int64, error), tokenWind
 }
 
 // tidySandboxes deals with a page of the sandboxes that are due. It returns where to go on, which is zero at the end.
-func (s *Shard) tidySandboxes(ctx context.Context, after sandbox.Due, clocks func(context.Context) (int64, error), tokenWindow time.Duration) (sandbox.Due, error) {
-	view := s.Arbiter.Committed()
+func (sb Sandboxes) tidySandboxes(ctx context.Context, after sandbox.Due, clocks func(context.Context) (int64, error), tokenWindow time.Duration) (sandbox.Due, error) {
+	view := sb.s.Arbiter.Committed()
 	state := view.State()
 	page := sandbox.ListDue(view.View, after, state.Reached(tokenWindow.Milliseconds()), tidyPage)
 	if len(page) == 0 || expiry.MayRetain(&state) != nil {
@@ -64,7 +64,7 @@ func (s *Shard) tidySandboxes(ctx context.Context, after sandbox.Due, clocks fun
 			now, err = clocks(ctx)
 		}
 		for more := true; more && err == nil; {
-			more, err = arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (bool, error) {
+			more, err = arbiter.Decide(ctx, sb.s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (bool, error) {
 				return sandbox.Tidy(tx, due.Serial, now)
 			})
 		}
@@ -76,13 +76,13 @@ func (s *Shard) tidySandboxes(ctx context.Context, after sandbox.Due, clocks fun
 }
 
 // dropPointers asks about a page of this anchor's pointers, and drops those that lead to no sandbox. It returns where to go on.
-func (s *Shard) dropPointers(ctx context.Context, after string) (next string, failure error) {
-	view := s.Arbiter.Committed()
+func (sb Sandboxes) dropPointers(ctx context.Context, after string) (next string, failure error) {
+	view := sb.s.Arbiter.Committed()
 	old, next := sandbox.OldPointers(view.View, view.State().Horizon, after, pointerPage)
 	for _, shard := range slices.Sorted(maps.Keys(old)) {
-		vacant, err := s.Peers.FindVacantNames(ctx, &api.FindVacantNamesRequest{Shard: uint32(shard), Names: old[shard]})
+		vacant, err := sb.s.Peers.FindVacantNames(ctx, &api.FindVacantNamesRequest{Shard: uint32(shard), Names: old[shard]})
 		if len(vacant.GetNames()) > 0 {
-			err = s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+			err = sb.s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 				for _, text := range vacant.Names {
 					name, _ := ids.ParseSandboxName(text) // it is from a pointer's key
 					sandbox.DropPointer(tx, name, shard, vacant.HorizonUnixMs)
@@ -95,13 +95,13 @@ func (s *Shard) dropPointers(ctx context.Context, after string) (next string, fa
 }
 
 // FindVacantNames tells an anchor which of its pointers lead to no sandbox. It is a decision, so that the horizon is from the same moment.
-func (s *Shard) FindVacantNames(ctx context.Context, req *api.FindVacantNamesRequest) (*api.FindVacantNamesResponse, error) {
+func (sb Sandboxes) FindVacantNames(ctx context.Context, req *api.FindVacantNamesRequest) (*api.FindVacantNamesResponse, error) {
 	f := newForm("vacant")
 	if len(req.Names) > pointerPage {
 		f.reject("names", "use at most %d", pointerPage)
 	}
 	var likely []ids.SandboxName
-	view := s.Arbiter.Committed()
+	view := sb.s.Arbiter.Committed()
 	for _, text := range req.Names {
 		if name := field(f, "names", text, ids.ParseSandboxName); f.err == nil && sandbox.IsVacant(view.View, name) {
 			likely = append(likely, name)
@@ -110,7 +110,7 @@ func (s *Shard) FindVacantNames(ctx context.Context, req *api.FindVacantNamesReq
 	if f.err != nil {
 		return nil, f.err
 	}
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.FindVacantNamesResponse, error) {
+	return decide(ctx, sb.s, func(tx *catalog.Tx) (*api.FindVacantNamesResponse, error) {
 		reply := &api.FindVacantNamesResponse{HorizonUnixMs: tx.State.Horizon}
 		for _, name := range likely {
 			if sandbox.IsVacant(&tx.View, name) {

@@ -18,26 +18,26 @@ import (
 // This file has the calls of a sandbox's writer. An open is a Pin, so that it
 // is journalled, retried, limited and renewed like any other hold.
 
-func (s *Shard) parseOpen(req *api.PinRequest) (_ sandbox.OpenRequest, err error) {
+func (sb Sandboxes) parseOpen(req *api.PinRequest) (_ sandbox.OpenRequest, err error) {
 	f := newForm("open")
 	open := sandbox.OpenRequest{
 		Change:    sandbox.Change{Sandbox: field(f, "sandbox", req.GetSandbox(), ids.ParseSandbox)},
 		TakeOver:  f.number(req.GetTakeOver()),
 		Name:      optional(f, "sandbox_name", req.GetSandboxName(), ids.ParseSandboxName),
-		EarlyHold: s.mayHoldEarly(req),
+		EarlyHold: sb.mayHoldEarly(req),
 	}
 	open.Request = f.request(req.GetToken(), req.GetHolder())
-	open.SameMachine = s.sameMachineAs(open.Holder, req.GetGrant())
+	open.SameMachine = sb.s.sameMachineAs(open.Holder, req.GetGrant())
 	if f.err != nil {
 		return open, f.err
 	}
-	open.Caller, err = s.callerOf(open.Holder.Number, req)
+	open.Caller, err = sb.s.callerOf(open.Holder.Number, req)
 	return open, err
 }
 
 // mayHoldEarly is false in an outage. An open that waits is then undone, but one that does not would keep a place that nobody can confirm.
-func (s *Shard) mayHoldEarly(req *api.PinRequest) bool {
-	return req.GetEarlyHold() && s.Owner.Outage() == nil
+func (sb Sandboxes) mayHoldEarly(req *api.PinRequest) bool {
+	return req.GetEarlyHold() && sb.s.Owner.Outage() == nil
 }
 
 // An openCall makes a holder the writer of a sandbox, and pins its head.
@@ -55,7 +55,7 @@ type openCall struct {
 
 func (c *openCall) Prepare(ctx context.Context) (err error) {
 	s, req, open := c.s, c.req, &c.open
-	*open, err = s.parseOpen(req)
+	*open, err = s.Sandboxes().parseOpen(req)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (c *openCall) Reply(ctx context.Context, decided error) (proto.Message, err
 	if err != nil {
 		return nil, err
 	}
-	reply.Opened = c.s.openedReply(c.req, c.opened)
+	reply.Opened = c.s.Sandboxes().openedReply(c.req, c.opened)
 	return reply, nil
 }
 
@@ -103,7 +103,7 @@ func (c *openCall) holdReply(ctx context.Context) (*api.PinResponse, error) {
 	c.turn.end() // the request takes a new turn on the other shard
 	second := &api.PinBaseRequest{Request: c.req, Layer: opened.Layer.String(), WrappedKey: []byte(opened.BaseKey), Terms: c.permit.Terms}
 	second.Refusal, second.RefusalMessage = describeDenial(c.denied)
-	reply, err := c.s.pinBaseOrClose(ctx, second, c.open, opened.Opening)
+	reply, err := c.s.Sandboxes().pinBaseOrClose(ctx, second, c.open, opened.Opening)
 	if err != nil || !opened.AwaitsHold {
 		return reply, err
 	}
@@ -134,38 +134,38 @@ func accessToOpen(caller *api.Caller, terms *api.Terms) sandbox.Access {
 
 // pinBaseOrClose takes the second step of an open. If that is refused, the caller never
 // learns its generation and so cannot close the sandbox. The place is freed for it first.
-func (s *Shard) pinBaseOrClose(ctx context.Context, req *api.PinBaseRequest, open sandbox.OpenRequest, opening schema.Opening) (*api.PinResponse, error) {
-	reply, err := s.Peers.PinBase(ctx, req)
+func (sb Sandboxes) pinBaseOrClose(ctx context.Context, req *api.PinBaseRequest, open sandbox.OpenRequest, opening schema.Opening) (*api.PinResponse, error) {
+	reply, err := sb.s.Peers.PinBase(ctx, req)
 	if err == nil || api.ReasonOf(err).Retryable() {
 		return reply, err
 	}
 	if api.ReasonOf(err) == api.TokenExpired { // This may be a late copy of an open whose writer has gone on with other holds.
-		closeErr := s.do(ctx, func(tx *catalog.Tx) { tx.FreeUnshownPlace(tx.RecordOf(open.Token, open.Holder.Number)) })
+		closeErr := sb.s.do(ctx, func(tx *catalog.Tx) { tx.FreeUnshownPlace(tx.RecordOf(open.Token, open.Holder.Number)) })
 		return nil, cmp.Or(closeErr, err)
 	}
 	place := sandbox.Place{Sandbox: open.Sandbox, Holder: open.Holder, Generation: opening.Generation}
-	closeErr := s.do(ctx, func(tx *catalog.Tx) { sandbox.CloseUnused(tx, place, opening.Sequence) })
+	closeErr := sb.s.do(ctx, func(tx *catalog.Tx) { sandbox.CloseUnused(tx, place, opening.Sequence) })
 	return nil, cmp.Or(closeErr, err)
 }
 
 // PinBase grants the hold of an open that another shard has recorded as a forward.
-func (s *Shard) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinResponse, error) {
+func (sb Sandboxes) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinResponse, error) {
 	f := newForm("base")
 	layer := field(f, "layer", req.Layer, ids.ParseLayer)
-	open, err := s.parseOpen(req.Request)
+	open, err := sb.parseOpen(req.Request)
 	if err := cmp.Or(f.err, err); err != nil {
 		return nil, err
 	}
-	permit, denied := s.forwardedPermit(&api.AddForwardedRequest{Terms: req.Terms, Refusal: req.Refusal, RefusalMessage: req.RefusalMessage})
+	permit, denied := sb.s.forwardedPermit(&api.AddForwardedRequest{Terms: req.Terms, Refusal: req.Refusal, RefusalMessage: req.RefusalMessage})
 	applyPermit(&open.Request, permit, denied)
-	turn, err := s.Admission.admit(ctx, req.Request.Caller, permit, denied)
+	turn, err := sb.s.Admission.admit(ctx, req.Request.Caller, permit, denied)
 	if err != nil {
 		return nil, err
 	}
 	defer turn.end()
-	decided := s.limitHolds(ctx, req.Request.Caller, &open.Request)
+	decided := sb.s.limitHolds(ctx, req.Request.Caller, &open.Request)
 	defer decided()
-	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) {
+	hold, err := decide(ctx, sb.s, early(func(tx *catalog.Tx) (schema.Hold, error) {
 		pin := open.Request
 		// This may be the repeat of an open whose hold is lost, and whose grant has lapsed since. A refusal would close the sandbox.
 		deniedForGood := pin.Denied != nil && !api.ReasonOf(pin.Denied).Retryable()
@@ -177,7 +177,7 @@ func (s *Shard) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinR
 	if err != nil {
 		return nil, err
 	}
-	return s.pinReply(ctx, req.Request, hold, nil)
+	return sb.s.pinReply(ctx, req.Request, hold, nil)
 }
 
 // checkpoint validates the condition on which a publish moves a sandbox's head. It returns nil if there is none.

@@ -17,11 +17,11 @@ import (
 )
 
 func (p *pair) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
-	return p.shards[0].LookUpSource(ctx, req)
+	return p.shards[0].Sandboxes().LookUpSource(ctx, req)
 }
 
 func (p *pair) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinResponse, error) {
-	reply, err := p.shards[0].PinBase(ctx, req)
+	reply, err := p.shards[0].Sandboxes().PinBase(ctx, req)
 	return reply, shard.Explain(err)
 }
 
@@ -42,7 +42,7 @@ func (p *pair) sandbox() *api.Sandbox {
 		name.Own += "x"
 	}
 	creation := &api.CreateSandboxRequest{Token: p.token(), Name: name.String(), Source: template.Snapshot.Id}
-	return must(own.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Request: creation, Anchors: 2})).Sandbox
+	return must(own.Sandboxes().PlaceSandbox(ctx, &api.PlaceSandboxRequest{Request: creation, Anchors: 2})).Sandbox
 }
 
 func (p *pair) opening(box *api.Sandbox, holder string) *api.PinRequest {
@@ -111,7 +111,7 @@ func TestAnEarlyHoldComesBeforeThePlaceAndOutlastsItsLoss(t *testing.T) {
 		t.Errorf("the early answer is %v", early)
 	}
 	place := &api.ConfirmSandboxRequest{Sandbox: box.Id, Generation: early.Opened.Generation, Holder: p.holder}
-	if _, err := own.ConfirmSandbox(ctx, place); !errors.Is(err, errNoRecord) {
+	if _, err := own.Sandboxes().ConfirmSandbox(ctx, place); !errors.Is(err, errNoRecord) {
 		t.Errorf("the bucket lacks the place, and confirming it gave %v", err)
 	}
 	asked.Ticket = nil
@@ -126,7 +126,7 @@ func TestAnEarlyHoldComesBeforeThePlaceAndOutlastsItsLoss(t *testing.T) {
 	if restored.Hold.Released || restored.Hold.Layer != box.BaseLayer {
 		t.Errorf("the receipt gave %v", restored)
 	}
-	if _, err := own.ConfirmSandbox(ctx, place); !errors.Is(err, schema.SandboxTaken) {
+	if _, err := own.Sandboxes().ConfirmSandbox(ctx, place); !errors.Is(err, schema.SandboxTaken) {
 		t.Errorf("confirming the lost place gave %v", err)
 	}
 	if again := must(own.Pin(ctx, open)); again.Hold.Id == early.Hold.Id || again.Opened.Provisional {

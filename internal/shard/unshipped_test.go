@@ -56,13 +56,13 @@ func TestAnswersAboutSandboxesWaitForTheHorizon(t *testing.T) {
 		tx.State.Horizon = late.UnixMilli() + 1
 	})
 	findVacant := func() {
-		if reply := must(s.FindVacantNames(t.Context(), &api.FindVacantNamesRequest{Names: []string{name}})); len(reply.Names) != 1 {
+		if reply := must(s.Sandboxes().FindVacantNames(t.Context(), &api.FindVacantNamesRequest{Names: []string{name}})); len(reply.Names) != 1 {
 			t.Fatalf("the vacant names are %v", reply.Names)
 		}
 	}
 	create := func() {
 		placing := &api.PlaceSandboxRequest{Anchors: 1, Request: &api.CreateSandboxRequest{Token: late.String(), Name: name}}
-		if _, err := s.PlaceSandbox(t.Context(), placing); !errors.Is(err, schema.TokenExpired) {
+		if _, err := s.Sandboxes().PlaceSandbox(t.Context(), placing); !errors.Is(err, schema.TokenExpired) {
 			t.Fatalf("a late creation got %v", err)
 		}
 	}

@@ -63,6 +63,7 @@ type node struct {
 	shard.Names
 	shard.Deletions
 	shard.Fences
+	shard.Sandboxes
 	collector *collector.Collector
 	owner     *ownership.Owner
 
@@ -159,6 +160,7 @@ func (n *node) start() (err error) {
 	}
 	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, ColdStart: n.replica.ColdStart()}
 	n.Names, n.Deletions, n.Fences = n.Shard.Names(), n.Shard.Deletions(), n.Shard.Fences()
+	n.Sandboxes = n.Shard.Sandboxes()
 	n.KeptSince = n.replica.KeptSince()
 	n.owner = ownership.New(ownership.Options{
 		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Clock: n, Log: slog.New(slog.DiscardHandler),

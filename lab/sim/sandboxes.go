@@ -213,23 +213,23 @@ func (n *node) sandboxTasks() []task.Task {
 }
 
 func (p peers) PlaceSandbox(_ context.Context, req *api.PlaceSandboxRequest) (*api.SandboxResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).PlaceSandbox, req, saying("PlaceSandbox %s", req.Request.Token))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Sandboxes, shard.Sandboxes.PlaceSandbox), req, saying("PlaceSandbox %s", req.Request.Token))
 }
 
 func (p peers) OpenNewSandbox(_ context.Context, req *api.OpenNewSandboxRequest) (*api.PinResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).OpenNewSandbox, req, saying("OpenNewSandbox %s", req.Request.Token))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Sandboxes, shard.Sandboxes.OpenNewSandbox), req, saying("OpenNewSandbox %s", req.Request.Token))
 }
 
 func (p peers) FindSandbox(_ context.Context, req *api.FindSandboxRequest) (*api.SandboxResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).FindSandbox, req, saying("FindSandbox %s", req.Request.Sandbox))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Sandboxes, shard.Sandboxes.FindSandbox), req, saying("FindSandbox %s", req.Request.Sandbox))
 }
 
 func (p peers) FindVacantNames(_ context.Context, req *api.FindVacantNamesRequest) (*api.FindVacantNamesResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).FindVacantNames, req, saying("FindVacantNames %v", req.Names))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Sandboxes, shard.Sandboxes.FindVacantNames), req, saying("FindVacantNames %v", req.Names))
 }
 
 func (p peers) LookUpSource(_ context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
-	source, err := relay(p, shardOf(req.Source), (*shard.Shard).LookUpSource, req, saying("LookUpSource %s", req.Source))
+	source, err := relay(p, shardOf(req.Source), of((*shard.Shard).Sandboxes, shard.Sandboxes.LookUpSource), req, saying("LookUpSource %s", req.Source))
 	if err == nil && p.n.w.chance(0.2) { // No schedule has forks enough.
 		source.Popular = true
 	}
@@ -237,5 +237,5 @@ func (p peers) LookUpSource(_ context.Context, req *api.LookUpSourceRequest) (*a
 }
 
 func (p peers) PinBase(_ context.Context, req *api.PinBaseRequest) (*api.PinResponse, error) {
-	return relay(p, shardOf(req.Layer), (*shard.Shard).PinBase, req, saying("PinBase %s", req.Request.Token))
+	return relay(p, shardOf(req.Layer), of((*shard.Shard).Sandboxes, shard.Sandboxes.PinBase), req, saying("PinBase %s", req.Request.Token))
 }

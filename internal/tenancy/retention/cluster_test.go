@@ -50,6 +50,7 @@ type testNode struct {
 	shard.Names
 	shard.Deletions
 	shard.Fences
+	shard.Sandboxes
 	cluster  *testCluster
 	rows     *memory.Shard
 	order    *arbiter.Order
@@ -129,6 +130,7 @@ func newTestCluster(t testing.TB, shards int) *testCluster {
 		n := &testNode{cluster: c, rows: memory.New()}
 		n.Shard = &shard.Shard{ID: ids.Shard(id), Arbiter: n, Store: fullStore{}, Peers: c}
 		n.Names, n.Deletions, n.Fences = n.Shard.Names(), n.Shard.Deletions(), n.Shard.Fences()
+		n.Sandboxes = n.Shard.Sandboxes()
 		n.begin()
 		n.do(func(tx *catalog.Tx) { registry.Join(tx, "secret", shards, c.now-window.Milliseconds()) })
 		c.nodes = append(c.nodes, n)

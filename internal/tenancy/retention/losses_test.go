@@ -52,6 +52,7 @@ func TestAShardRemembersAnotherShardsLoss(t *testing.T) {
 			n.begin()
 			n.Shard = &shard.Shard{ID: n.ID, Arbiter: n, Store: n.Store, Peers: n.Peers}
 			n.Names, n.Deletions, n.Fences = n.Shard.Names(), n.Shard.Deletions(), n.Shard.Fences()
+			n.Sandboxes = n.Shard.Sandboxes()
 			must(0, n.Start(t.Context(), 2))
 		}},
 		"very many layers are lost": {otherLosses: 10_000, meanwhile: func(*testNode) {}},

@@ -28,6 +28,7 @@ func TestANewShardKeepsTheLeastTimeInTheTrashFromItsStart(t *testing.T) {
 	n := &testNode{cluster: c, rows: memory.New()}
 	n.Shard = &shard.Shard{ID: 1, Arbiter: n, Store: fullStore{}, Peers: c}
 	n.Names, n.Deletions, n.Fences = n.Shard.Names(), n.Shard.Deletions(), n.Shard.Fences()
+	n.Sandboxes = n.Shard.Sandboxes()
 	c.nodes = append(c.nodes, n)
 	n.begin()
 	must(0, n.Start(t.Context(), 2))
