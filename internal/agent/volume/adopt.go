@@ -76,7 +76,7 @@ func (m *Manager) adopt(journal string) error {
 	followers := m.adoptFollowers()
 	for _, v := range m.allVolumes() {
 		if v.next != nil {
-			v.finishInBackground()
+			v.publisher.finishInBackground()
 		}
 		v.resumeCaptures()
 		if v.base != nil && v.base.depth() > 0 {
@@ -336,8 +336,8 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		v.sponsorChains(cmp.Or(v.extension, earlier))
 	}
 	if record.Published != nil {
-		v.published = a.chain(*record.Published)
-		v.published.Retain()
+		v.publisher.published = a.chain(*record.Published)
+		v.publisher.published.Retain()
 	}
 	if record.Start != nil && record.Start.Chain != nil {
 		v.start = a.chain(*record.Start.Chain)

@@ -29,12 +29,12 @@ type parent struct {
 }
 
 // uploadOn makes and stores the layer that turns a parent's files into a content.
-func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, error) {
-	base, err := v.base.indexes(ctx)
+func (s *stacker) uploadOn(ctx context.Context, p parent, c content) (*chain, error) {
+	base, err := s.v.base.indexes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkRecordedFiles(base, v.base.Sizes()); err != nil {
+	if err := checkRecordedFiles(base, s.v.base.Sizes()); err != nil {
 		return nil, err
 	}
 	below, err := p.chain.indexes(ctx)
@@ -46,20 +46,20 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 		above--
 		below, p.covers = below.Prefix(above), above
 	}
-	cited, err := v.citations(ctx, p.chain)
+	cited, err := s.v.citations(ctx, p.chain)
 	if err != nil {
 		return nil, err
 	}
-	omitted, err := v.omittedImage(ctx, c.omit)
+	omitted, err := s.omittedImage(ctx, c.omit)
 	if err != nil {
 		return nil, err
 	}
 	difference := pipeline.Difference{View: c.view, Base: base, Parent: below, Covers: p.covers, Omit: c.omit, Omitted: omitted}
-	if memory := v.Mapped(); memory != nil && memory.Name() != c.omit {
+	if memory := s.v.Mapped(); memory != nil && memory.Name() != c.omit {
 		difference.HotFile, difference.Hot = memory.Name(), c.hot
 	}
-	next, err := v.m.store(ctx, newLayer{
-		placement: v.placement,
+	next, err := s.v.m.store(ctx, newLayer{
+		placement: s.placement,
 		cited:     cited,
 		relative:  p.chain,
 		above:     above,
@@ -69,15 +69,15 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
 			b.Parent = below
 			// The layer may have the data of encrypted layers that the catalog has lost.
-			b.Encrypt = b.Encrypt || len(v.base.record.Key) > 0
+			b.Encrypt = b.Encrypt || len(s.v.base.record.Key) > 0
 			object, err := b.Build(ctx, difference.Inputs(ctx)...)
 			if err != nil {
 				return nil, err
 			}
-			if err := v.checkIndexRoom(below, object); err != nil {
+			if err := s.checkIndexRoom(below, object); err != nil {
 				return nil, err
 			}
-			return object, v.overlay.Check()
+			return object, s.v.overlay.Check()
 		},
 	})
 	if err != nil {
@@ -92,15 +92,15 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 }
 
 // checkIndexRoom refuses a new layer if a reader, or this host, could not open the chain that it makes.
-func (v *Volume) checkIndexRoom(below *layer.Chain, object *layer.Object) error {
-	budget := cmp.Or(v.m.options.indexBudget, layer.DefaultIndexBudget)
+func (s *stacker) checkIndexRoom(below *layer.Chain, object *layer.Object) error {
+	budget := cmp.Or(s.v.m.options.indexBudget, layer.DefaultIndexBudget)
 	if below == nil && object.IndexCost > budget {
 		return fmt.Errorf("its only layer: %w", layer.ErrIndexTooLarge)
 	}
 	if below != nil && below.IndexCost(below.Depth())+object.IndexCost > budget {
 		return errNoRoomForIndex
 	}
-	return v.checkGrowth(below, object)
+	return s.checkGrowth(below, object)
 }
 
 // checkRecordedFiles returns an error unless a chain has the files that its record says. A checkpoint

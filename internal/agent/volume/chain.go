@@ -121,7 +121,7 @@ func (c *chain) endHold(ctx context.Context) error {
 	return err
 }
 
-// retire takes a hold that is being replaced out of the journal, unless Volume.finish may still have to
+// retire takes a hold that is being replaced out of the journal, unless publisher.finish may still have to
 // repeat its publish. The caller must hold the lock holding.
 func (c *chain) retire(ctx context.Context, hold *client.Hold) {
 	isTheDrafts := c.draftOpened && c.draftHold == nil
@@ -223,7 +223,7 @@ func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 		c.draftOpened = ended == nil
 		return hold, ended
 	}
-	// The draft is not released yet, because Volume.finish may still have to repeat its publish.
+	// The draft is not released yet, because publisher.finish may still have to repeat its publish.
 	return c.pinAgain(ctx)
 }
 

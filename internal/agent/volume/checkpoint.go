@@ -221,7 +221,7 @@ func (c *Checkpoint) publish(ctx context.Context, o PublishOptions) (*api.Snapsh
 	if v.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
-	snapshot, err := outlastRecovery(ctx, v.m.holds, func() (*api.Snapshot, error) { return v.publish(ctx, c.generation, o) })
+	snapshot, err := outlastRecovery(ctx, v.m.holds, func() (*api.Snapshot, error) { return v.publisher.publish(ctx, c.generation, o) })
 	if err != nil && v.ctx.Err() != nil {
 		return nil, ErrClosed
 	}

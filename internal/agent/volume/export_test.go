@@ -61,8 +61,8 @@ func (v *Volume) AwaitMerge() {
 		return
 	}
 	defer v.publishing.give()
-	if v.merge != nil {
-		<-v.merge.done
+	if v.stacker.merge != nil {
+		<-v.stacker.merge.done
 	}
 }
 

@@ -53,16 +53,16 @@ func (m *Manager) openAdopted(chains map[string]*chain) <-chan struct{} {
 
 // checkGrowth refuses a new layer on a chain if this agent could not open the result again. It also does so if the pool
 // would be above its ceiling, and the volume would have grown by more than an equal part of that since it was opened.
-func (v *Volume) checkGrowth(below *layer.Chain, object *layer.Object) error {
-	pool := v.m.holds.cache.Indexes()
+func (s *stacker) checkGrowth(below *layer.Chain, object *layer.Object) error {
+	pool := s.v.m.holds.cache.Indexes()
 	ceiling := pool.Ceiling()
 	// A chain that is above the ceiling already was saved with a higher --max-memory, and a refusal would not shrink it.
 	if cost := below.PoolCost(); cost <= ceiling && cost+object.PoolCost > ceiling {
 		return fmt.Errorf("%w: they would take %d KiB, and this agent can open only %d KiB; restart it with a higher --max-memory",
 			errNoRoomForIndex, (cost+object.PoolCost)>>10, ceiling>>10)
 	}
-	share := max(ceiling/int64(max(1, len(v.m.Volumes()))), pool.Allowance())
-	growth := below.PoolCost() + object.PoolCost - v.record.AdmittedIndexes
+	share := max(ceiling/int64(max(1, len(s.v.m.Volumes()))), pool.Allowance())
+	growth := below.PoolCost() + object.PoolCost - s.v.record.AdmittedIndexes
 	if growth <= share || !pool.Exceeds(ceiling-object.PoolCost) {
 		return nil
 	}

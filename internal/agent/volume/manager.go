@@ -243,7 +243,7 @@ func (m *Manager) open(ctx context.Context, name, snapshot string, o OpenOptions
 			return nil, err
 		}
 		v.prefetchSums(base)
-		v.prepareAncestors()
+		v.stacker.prepareAncestors()
 		return v, nil
 	})
 }

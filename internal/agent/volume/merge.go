@@ -18,7 +18,7 @@ const maxDepth = 60
 // but is not a snapshot: the next checkpoint takes it as its parent. No record names its hold, so a
 // merge that a restart interrupts is made again.
 //
-// The caller of any method of Volume in this file must hold the lock Volume.publishing.
+// The caller of any method of stacker in this file must hold the lock Volume.publishing.
 type merge struct {
 	covers int // how many of the base's first layers it stands for
 	cancel context.CancelFunc
@@ -37,33 +37,33 @@ type mergeJob struct {
 }
 
 // startMerge merges the base if it needs that.
-func (v *Volume) startMerge(urgency layer.Urgency) {
-	if v.isCrowdedByAncestors() {
-		v.joinAncestors(urgency)
+func (s *stacker) startMerge(urgency layer.Urgency) {
+	if s.isCrowdedByAncestors() {
+		s.joinAncestors(urgency)
 		return
 	}
-	v.startOwnMerge(urgency, v.inherited())
+	s.startOwnMerge(urgency, s.inherited())
 }
 
 // startOwnMerge starts a merge that no other volume uses. For inherited, see planMerge.
-func (v *Volume) startOwnMerge(urgency layer.Urgency, inherited int) {
-	job := mergeJob{placement: v.placement, extension: v.extension, base: v.base, urgency: urgency}
-	v.runMerge(&merge{covers: v.base.depth()}, func(ctx context.Context) (*chain, error) { return v.m.merge(ctx, job, inherited) })
+func (s *stacker) startOwnMerge(urgency layer.Urgency, inherited int) {
+	job := mergeJob{placement: s.placement, extension: s.v.extension, base: s.v.base, urgency: urgency}
+	s.runMerge(&merge{covers: s.v.base.depth()}, func(ctx context.Context) (*chain, error) { return s.v.m.merge(ctx, job, inherited) })
 }
 
 // runMerge makes m the volume's merge, and does its work in the background.
-func (v *Volume) runMerge(m *merge, work func(context.Context) (*chain, error)) {
-	ctx, cancel := context.WithCancel(v.ctx)
+func (s *stacker) runMerge(m *merge, work func(context.Context) (*chain, error)) {
+	ctx, cancel := context.WithCancel(s.v.ctx)
 	m.cancel, m.done = cancel, make(chan struct{})
-	v.merge = m
-	base := v.base
+	s.merge = m
+	base := s.v.base
 	base.Retain()
-	started := v.m.tasks.start(func() {
+	started := s.v.m.tasks.start(func() {
 		defer close(m.done)
 		defer base.Release()
 		m.merged, m.err = work(ctx)
 		if m.err != nil && ctx.Err() == nil {
-			v.m.log.Warn("a merge failed, and will be tried again after the next checkpoint", "volume", v.name, "error", m.err)
+			s.v.m.log.Warn("a merge failed, and will be tried again after the next checkpoint", "volume", s.v.name, "error", m.err)
 		}
 	})
 	if !started {
@@ -180,12 +180,12 @@ func (c *chain) sharedLayers(ctx context.Context) (int, error) {
 }
 
 // dropMerge cancels the merge, if there is one, and releases its result.
-func (v *Volume) dropMerge() {
-	m := v.merge
+func (s *stacker) dropMerge() {
+	m := s.merge
 	if m == nil {
 		return
 	}
-	v.merge = nil
+	s.merge = nil
 	m.cancel()
 	<-m.done
 	if m.merged != nil {
@@ -197,47 +197,47 @@ func (v *Volume) dropMerge() {
 }
 
 // mergeInBackground starts a merge unless one is running, or waits to be used.
-func (v *Volume) mergeInBackground() {
-	if v.merge == nil || isClosed(v.merge.done) && v.merge.merged == nil {
-		v.dropMerge()
-		v.startMerge(layer.Background)
+func (s *stacker) mergeInBackground() {
+	if s.merge == nil || isClosed(s.merge.done) && s.merge.merged == nil {
+		s.dropMerge()
+		s.startMerge(layer.Background)
 	}
 }
 
 // chooseParent returns the merged chain if one is ready, and otherwise the base. It
 // waits for a merge only if that is brief, the volume is leaving, or the chain has no room.
-func (v *Volume) chooseParent(ctx context.Context, urgency layer.Urgency) (parent, error) {
+func (s *stacker) chooseParent(ctx context.Context, urgency layer.Urgency) (parent, error) {
 	switch {
 	case urgency == layer.Forced:
-		v.dropMerge() // any earlier merge has not made enough room, or has not been used
-		v.startOwnMerge(layer.Forced, 0)
-		return v.mergeOrFail(ctx)
-	case v.base.depth() >= maxDepth:
-		return v.mergeOrFail(ctx)
-	case v.isCrowdedByAncestors():
-		v.awaitAncestors(ctx, urgency)
+		s.dropMerge() // any earlier merge has not made enough room, or has not been used
+		s.startOwnMerge(layer.Forced, 0)
+		return s.mergeOrFail(ctx)
+	case s.v.base.depth() >= maxDepth:
+		return s.mergeOrFail(ctx)
+	case s.isCrowdedByAncestors():
+		s.awaitAncestors(ctx, urgency)
 	case urgency == layer.Leaving:
 		// The checkpoint matters more than the merge, so the merge gets only half of the remaining
 		// time.
 		ctx, cancel := withHalfTheTime(ctx)
 		defer cancel()
-		_ = v.awaitMerge(ctx, layer.Leaving) // a failure is logged, and the next host tries again
+		_ = s.awaitMerge(ctx, layer.Leaving) // a failure is logged, and the next host tries again
 	}
-	if m := v.merge; m != nil && isClosed(m.done) && m.merged != nil {
+	if m := s.merge; m != nil && isClosed(m.done) && m.merged != nil {
 		return m.parent(), nil
 	}
-	return parent{chain: v.base, covers: v.base.depth()}, nil
+	return parent{chain: s.v.base, covers: s.v.base.depth()}, nil
 }
 
 // mergeOrFail is the last resort, for a chain that cannot take another layer.
-func (v *Volume) mergeOrFail(ctx context.Context) (parent, error) {
-	if err := v.awaitMerge(ctx, layer.Forced); err != nil {
+func (s *stacker) mergeOrFail(ctx context.Context) (parent, error) {
+	if err := s.awaitMerge(ctx, layer.Forced); err != nil {
 		return parent{}, fmt.Errorf("merging the chain, which is full: %w", err)
 	}
-	if v.merge.merged == nil {
+	if s.merge.merged == nil {
 		return parent{}, errors.New("the chain is full, and no merge can make room")
 	}
-	return v.merge.parent(), nil
+	return s.merge.parent(), nil
 }
 
 func (m *merge) parent() parent {
@@ -247,18 +247,18 @@ func (m *merge) parent() parent {
 // awaitMerge waits for the merge that is running. If that yields nothing, it starts
 // another and waits for that one. If ctx ends first, the merge goes on, so a caller
 // who tries again does not start from the beginning.
-func (v *Volume) awaitMerge(ctx context.Context, urgency layer.Urgency) error {
-	if v.merge != nil {
-		if err := await(ctx, v.merge.done); err != nil || v.merge.merged != nil {
+func (s *stacker) awaitMerge(ctx context.Context, urgency layer.Urgency) error {
+	if s.merge != nil {
+		if err := await(ctx, s.merge.done); err != nil || s.merge.merged != nil {
 			return err
 		}
-		v.dropMerge()
+		s.dropMerge()
 	}
-	v.startMerge(urgency)
-	if err := await(ctx, v.merge.done); err != nil {
+	s.startMerge(urgency)
+	if err := await(ctx, s.merge.done); err != nil {
 		return err
 	}
-	return v.merge.err
+	return s.merge.err
 }
 
 func withHalfTheTime(ctx context.Context) (context.Context, context.CancelFunc) {

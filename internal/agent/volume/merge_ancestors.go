@@ -14,7 +14,7 @@ import (
 
 // A chain that is crowded mostly with the layers on which its volume was opened is so for each fork of that snapshot.
 // The volume then takes the copy of those layers that the host's forks share, and merges nothing itself.
-// The caller of any method of Volume in this file must hold the lock Volume.publishing.
+// The caller of any method of stacker in this file must hold the lock Volume.publishing.
 
 const (
 	// A checkpoint waits up to briefWait for a copy that lacks at most briefMerge bytes. Forks that save only
@@ -26,61 +26,61 @@ const (
 	overdueDepth = 48
 )
 
-func (v *Volume) inherited() int { return min(v.record.Inherited, v.base.depth()) }
+func (s *stacker) inherited() int { return min(s.v.record.Inherited, s.v.base.depth()) }
 
-func (v *Volume) isCrowdedByAncestors() bool {
-	return v.base.depth() >= layer.CrowdedDepth && 2*v.inherited() > v.base.depth()
+func (s *stacker) isCrowdedByAncestors() bool {
+	return s.v.base.depth() >= layer.CrowdedDepth && 2*s.inherited() > s.v.base.depth()
 }
 
-func (v *Volume) mergeScope() ancestors.Scope {
-	return ancestors.Scope{Namespace: v.placement.namespace, GrantedNamespace: v.record.Terms.GetNamespace()}
+func (s *stacker) mergeScope() ancestors.Scope {
+	return ancestors.Scope{Namespace: s.placement.namespace, GrantedNamespace: s.v.record.Terms.GetNamespace()}
 }
 
 // prepareAncestors starts on the copy that a sandbox's new writer will need. Other volumes may never
 // save, and name their namespace only when they do. The volume must be unknown to others, and so needs no lock.
-func (v *Volume) prepareAncestors() {
-	if v.record.Sandbox == nil || !v.isCrowdedByAncestors() {
+func (s *stacker) prepareAncestors() {
+	if s.v.record.Sandbox == nil || !s.isCrowdedByAncestors() {
 		return
 	}
-	if to, err := v.destinationOf(v.ctx, PublishOptions{}); err == nil {
-		v.placeLayers(to.placement())
-		v.mergeInBackground()
+	if to, err := s.v.publisher.destinationOf(s.v.ctx, PublishOptions{}); err == nil {
+		s.placeLayers(to.placement())
+		s.mergeInBackground()
 	}
 }
 
 // awaitAncestors starts on the copy, and waits for it if that is brief or overdue. After a failure the checkpoint does without.
-func (v *Volume) awaitAncestors(ctx context.Context, urgency layer.Urgency) {
-	covered := v.m.ancestors.Covered(v.mergeScope(), v.base.record.Layers[:v.inherited()])
-	lacking := v.base.storedAbove(covered) - v.base.storedAbove(v.inherited())
+func (s *stacker) awaitAncestors(ctx context.Context, urgency layer.Urgency) {
+	covered := s.v.m.ancestors.Covered(s.mergeScope(), s.v.base.record.Layers[:s.inherited()])
+	lacking := s.v.base.storedAbove(covered) - s.v.base.storedAbove(s.inherited())
 	ctx, cancel := withHalfTheTime(ctx)
 	defer cancel()
 	switch {
-	case urgency == layer.Leaving && v.base.depth() >= overdueDepth:
-		_ = v.awaitMerge(ctx, urgency)
+	case urgency == layer.Leaving && s.v.base.depth() >= overdueDepth:
+		_ = s.awaitMerge(ctx, urgency)
 	case lacking <= briefMerge:
-		ctx, cancel := context.WithTimeout(ctx, cmp.Or(v.m.options.briefWait, briefWait))
+		ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.v.m.options.briefWait, briefWait))
 		defer cancel()
-		_ = v.awaitMerge(ctx, layer.Leaving)
+		_ = s.awaitMerge(ctx, layer.Leaving)
 	default:
-		v.mergeInBackground()
+		s.mergeInBackground()
 	}
 }
 
 // joinAncestors starts a merge whose result is the shared copy.
-func (v *Volume) joinAncestors(urgency layer.Urgency) {
-	job := mergeJob{placement: v.placement, extension: v.extension, base: v.base, urgency: urgency}
-	scope := v.mergeScope()
-	m := &merge{covers: v.inherited()}
-	m.shared = v.m.ancestors.Join(ancestors.Request[*chain]{
-		Scope: scope, Original: v.base, Layers: v.base.record.Layers[:m.covers],
+func (s *stacker) joinAncestors(urgency layer.Urgency) {
+	job := mergeJob{placement: s.placement, extension: s.v.extension, base: s.v.base, urgency: urgency}
+	scope := s.mergeScope()
+	m := &merge{covers: s.inherited()}
+	m.shared = s.v.m.ancestors.Join(ancestors.Request[*chain]{
+		Scope: scope, Original: s.v.base, Layers: s.v.base.record.Layers[:m.covers],
 		Merge: func(ctx context.Context, depth int, onto *ancestors.Copy[*chain]) (*chain, error) {
-			return v.m.copyAncestors(ctx, job, depth, onto)
+			return s.v.m.copyAncestors(ctx, job, depth, onto)
 		},
 		Recall: func(ctx context.Context, trace ancestors.Trace) (*chain, error) {
-			return v.m.recallCopy(ctx, job, scope, trace)
+			return s.v.m.recallCopy(ctx, job, scope, trace)
 		},
 	})
-	v.runMerge(m, func(ctx context.Context) (*chain, error) {
+	s.runMerge(m, func(ctx context.Context) (*chain, error) {
 		if err := m.shared.Await(ctx); err != nil {
 			return nil, err
 		}

@@ -224,7 +224,7 @@ func (o *offloader) after(seen *offload, c *Checkpoint) *offload {
 	next := &offload{done: make(chan struct{})}
 	started := v.m.tasks.start(func() {
 		defer close(next.done)
-		next.err = v.offload(o.ctx, c, o.options)
+		next.err = o.offload(o.ctx, c)
 		if next.err != nil {
 			v.m.log.Warn("a VM's memory does not fit on the disk, and cannot be moved to the store", "volume", v.name, "error", next.err)
 		}
@@ -237,14 +237,15 @@ func (o *offloader) after(seen *offload, c *Checkpoint) *offload {
 }
 
 // offload stores the memory as a checkpoint has it, or as it is now if that is nil.
-func (v *Volume) offload(ctx context.Context, c *Checkpoint, o PublishOptions) error {
+func (o *offloader) offload(ctx context.Context, c *Checkpoint) error {
+	v := o.v
 	v.mu.Lock()
-	namespace, err := v.namespaceOf(o)
+	namespace, err := v.namespaceOf(o.options)
 	v.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	if err := v.tryStoreSoon(ctx, namespace); err != nil {
+	if err := o.tryStoreSoon(ctx, namespace); err != nil {
 		return err
 	}
 	if c == nil {
@@ -260,7 +261,7 @@ func (v *Volume) offload(ctx context.Context, c *Checkpoint, o PublishOptions) e
 		return err
 	}
 	defer v.publishing.give()
-	if err := v.finishEarlier(ctx); err != nil {
+	if err := v.publisher.finishEarlier(ctx); err != nil {
 		return err
 	}
 	bytes := v.roomOf(v.image.file)
@@ -270,7 +271,7 @@ func (v *Volume) offload(ctx context.Context, c *Checkpoint, o PublishOptions) e
 	if err := v.overlay.CheckUnshared(v.image.file, c.generation); err != nil {
 		return err
 	}
-	memory, err := v.storeMemory(ctx, c.generation, namespace)
+	memory, err := v.stacker.storeMemory(ctx, c.generation, namespace)
 	if err != nil {
 		return err
 	}
@@ -286,10 +287,10 @@ func (v *Volume) offload(ctx context.Context, c *Checkpoint, o PublishOptions) e
 	return v.overlay.RebaseFile(ctx, overlayBase(v.base, memory, v.image.file), v.image.file, c.generation)
 }
 
-func (v *Volume) tryStoreSoon(ctx context.Context, namespace string) error {
+func (o *offloader) tryStoreSoon(ctx context.Context, namespace string) error {
 	ctx, cancel := context.WithTimeout(ctx, trialTime)
 	defer cancel()
-	trial, err := v.storeTrial(ctx, placement{namespace: namespace})
+	trial, err := o.v.storeTrial(ctx, placement{namespace: namespace})
 	if err == nil {
 		trial.Release()
 	}
@@ -297,44 +298,44 @@ func (v *Volume) tryStoreSoon(ctx context.Context, namespace string) error {
 }
 
 // storeMemory returns a sealed chain whose memory file is that of a generation. The caller must hold the lock Volume.publishing.
-func (v *Volume) storeMemory(ctx context.Context, generation uint64, namespace string) (*chain, error) {
-	view, err := v.overlay.View(generation)
+func (s *stacker) storeMemory(ctx context.Context, generation uint64, namespace string) (*chain, error) {
+	view, err := s.v.overlay.View(generation)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Release()
-	name, parent := v.image.file, cmp.Or(v.omitted, v.base)
+	name, parent := s.v.image.file, cmp.Or(s.v.omitted, s.v.base)
 	below, err := parent.indexes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := v.settleExtension(ctx); err != nil {
+	if err := s.v.settleExtension(ctx); err != nil {
 		return nil, err
 	}
-	cited, err := v.citations(ctx, parent)
+	cited, err := s.v.citations(ctx, parent)
 	if err != nil {
 		return nil, err
 	}
 	changes := pipeline.Difference{View: view, Base: below, Parent: below, Covers: parent.depth()}
 	if parent.depth() >= maxDepth {
-		parent, changes.Parent, changes.Covers = v.m.holds.empty(), nil, 0
+		parent, changes.Parent, changes.Covers = s.v.m.holds.empty(), nil, 0
 	}
-	sizes := withSize(parent.Sizes(), name, v.image.size)
-	memory, err := v.m.store(ctx, newLayer{
+	sizes := withSize(parent.Sizes(), name, s.v.image.size)
+	memory, err := s.v.m.store(ctx, newLayer{
 		placement: placement{namespace: namespace},
 		cited:     cited,
 		relative:  parent,
 		above:     parent.depth(),
 		sizes:     sizes,
-		data:      layer.DataSize([]layer.Input{changes.Input(ctx, name, v.image.size)}),
+		data:      layer.DataSize([]layer.Input{changes.Input(ctx, name, s.v.image.size)}),
 		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
 			b.Parent = changes.Parent
-			b.Encrypt = b.Encrypt || len(v.base.record.Key) > 0
-			object, err := b.Build(ctx, changes.Input(ctx, name, v.image.size))
+			b.Encrypt = b.Encrypt || len(s.v.base.record.Key) > 0
+			object, err := b.Build(ctx, changes.Input(ctx, name, s.v.image.size))
 			if err != nil {
 				return nil, err
 			}
-			return object, cmp.Or(v.checkIndexRoom(changes.Parent, object), v.overlay.Check())
+			return object, cmp.Or(s.checkIndexRoom(changes.Parent, object), s.v.overlay.Check())
 		},
 	})
 	if err != nil {

@@ -84,20 +84,20 @@ type content struct {
 }
 
 // contentOf returns the content of a view without a file, if one is named. The caller must hold the lock Volume.publishing.
-func (v *Volume) contentOf(ctx context.Context, view *overlay.View, omit string) (content, error) {
-	c := content{view: view, omit: omit, usable: v.base.depth()}
+func (s *stacker) contentOf(ctx context.Context, view *overlay.View, omit string) (content, error) {
+	c := content{view: view, omit: omit, usable: s.v.base.depth()}
 	if omit == "" {
 		return c, nil
 	}
-	indexes, err := v.base.indexes(ctx)
+	indexes, err := s.v.base.indexes(ctx)
 	c.usable = indexes.LayersWithout(omit)
 	return c, err
 }
 
 // fileToKeep returns the file that the volume will have to read from an earlier chain once it has published a content, or "".
-func (v *Volume) fileToKeep(c content) string {
+func (s *stacker) fileToKeep(c content) string {
 	_, exists := c.view.Size(c.omit)
-	isStored := v.omitted != nil || c.usable < v.base.depth()
+	isStored := s.v.omitted != nil || c.usable < s.v.base.depth()
 	if exists && isStored {
 		return c.omit
 	}
@@ -113,15 +113,15 @@ func (v *Volume) OmittedFile() string {
 
 // omittedImage returns the file that the volume reads from an earlier chain, or nil. A checkpoint that
 // omits the file again gets nil too, and so works even if that chain is gone.
-func (v *Volume) omittedImage(ctx context.Context, omit string) (*layer.Image, error) {
-	if v.omitted == nil || omit == v.record.Base.Omits {
+func (s *stacker) omittedImage(ctx context.Context, omit string) (*layer.Image, error) {
+	if s.v.omitted == nil || omit == s.v.record.Base.Omits {
 		return nil, nil
 	}
-	indexes, err := v.omitted.indexes(ctx)
+	indexes, err := s.v.omitted.indexes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return indexes.Image(v.record.Base.Omits), nil
+	return indexes.Image(s.v.record.Base.Omits), nil
 }
 
 // setOmitted takes over the caller's use of a chain, which may be nil, and releases the one before.

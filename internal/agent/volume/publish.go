@@ -34,6 +34,14 @@ import (
 //
 // The caller of any function in this file must hold the lock Volume.publishing.
 
+// A publisher takes a volume's checkpoints through those steps.
+type publisher struct {
+	v         *Volume
+	published *chain // as in the record
+	// receiptsWritten counts this process's calls of writeReceipt.
+	receiptsWritten int
+}
+
 // An uploaded is a checkpoint between steps 2 and 5.
 type uploaded struct {
 	chain      *chain
@@ -45,17 +53,18 @@ type uploaded struct {
 // finishRound is the timeout of the first background try at step 3.
 const finishRound = 5 * time.Second
 
-func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOptions) (*api.Snapshot, error) {
+func (p *publisher) publish(ctx context.Context, generation uint64, o PublishOptions) (*api.Snapshot, error) {
+	v := p.v
 	if err := v.overlay.RestoreDirectory(); err != nil {
 		return nil, err
 	}
-	if err := v.finishEarlier(ctx); err != nil {
+	if err := p.finishEarlier(ctx); err != nil {
 		return nil, fmt.Errorf("the checkpoint before has no outcome yet: %w", err)
 	}
 	if earlier, err := v.Published(ctx, o); earlier != nil || err != nil {
 		return earlier, err
 	}
-	if err := cmp.Or(v.checkRecovered(o), v.checkTerms(), v.checkLabels(o.Labels)); err != nil {
+	if err := cmp.Or(p.checkRecovered(o), v.checkTerms(), v.checkLabels(o.Labels)); err != nil {
 		return nil, err
 	}
 	if err := v.settleExtension(ctx); err != nil {
@@ -63,20 +72,20 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	}
 	o.SaveAs = v.record.saveAs(o)
 	_ = v.holdUnderExtension(ctx) // the upload asks again
-	to, err := v.destinationOf(ctx, o)
+	to, err := p.destinationOf(ctx, o)
 	if err != nil {
 		return nil, err
 	}
-	v.placeLayers(to.placement())
+	v.stacker.placeLayers(to.placement())
 	isFork := v.record.Borrowed // as it was when the labels were checked
-	awaitFlush := v.flushForReceipt(o)
-	next, omits, isRenewed, err := v.uploadThroughRenewals(ctx, generation, o)
+	awaitFlush := p.flushForReceipt(o)
+	next, omits, isRenewed, err := p.uploadThroughRenewals(ctx, generation, o)
 	if err != nil {
 		return nil, err
 	}
 	options := client.PublishOptions{Namespace: to.namespace, Labels: o.Labels, TTL: o.TTL, Checkpoint: to.checkpoint}
 	if isRenewed {
-		options.Citing, err = v.citeRenewal(ctx)
+		options.Citing, err = p.citeRenewal(ctx)
 		if err != nil {
 			next.Release()
 			return nil, err
@@ -96,18 +105,18 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	next.isNext.Store(true)
 	v.setNext(&uploaded{chain: next, generation: generation, isFlushed: awaitFlush()})
 
-	v.describeWriter(&options, generation, isFork)
-	if !v.extendsBase(next) && !next.rescued {
+	p.describeWriter(&options, generation, isFork)
+	if !v.stacker.extendsBase(next) && !next.rescued {
 		options.Follows = v.base.head()
 	}
-	snapshot, err := v.finish(ctx, options, true)
+	snapshot, err := p.finish(ctx, options, true)
 	if v.next != nil {
-		v.finishInBackground()
+		p.finishInBackground()
 	} else if err == nil && !o.Last {
-		v.mergeInBackground()
+		v.stacker.mergeInBackground()
 	}
 	if snapshot != nil && v.record.Base.Generation < generation {
-		if err := v.flushPublished(); err != nil {
+		if err := p.flushPublished(); err != nil {
 			return nil, notRecorded(snapshot, err)
 		}
 	}
@@ -126,17 +135,17 @@ func notRecorded(snapshot *api.Snapshot, err error) error {
 }
 
 // placeLayers says where the layers go that the volume adds from now on.
-func (v *Volume) placeLayers(p placement) {
-	if p != v.placement {
+func (s *stacker) placeLayers(p placement) {
+	if p != s.placement {
 		// otherwise the earlier namespace would pay for a layer that only this one uses
-		v.dropMerge()
-		v.placement = p
+		s.dropMerge()
+		s.placement = p
 	}
 }
 
 // extendsBase reports whether a chain is the base and one more layer. If not, it is on a merged one.
-func (v *Volume) extendsBase(c *chain) bool {
-	return headOf(c.record.Layers[:c.depth()-1]) == v.base.head()
+func (s *stacker) extendsBase(c *chain) bool {
+	return headOf(c.record.Layers[:c.depth()-1]) == s.v.base.head()
 }
 
 func (v *Volume) save(record volumeRecord) error {
@@ -167,21 +176,21 @@ func (v *Volume) setRecord(record volumeRecord) {
 // finish takes steps 3 to 5. It leaves v.next set if they must be tried again, and then returns an error.
 // It returns the snapshot if the caller may hear of it. With isAwaited, the checkpoint's caller is still there,
 // so a request that has expired unused is replaced by a new one.
-func (v *Volume) finish(ctx context.Context, o client.PublishOptions, isAwaited bool) (*api.Snapshot, error) {
-	snapshot, unheld, err := v.publishNext(ctx, o, isAwaited)
+func (p *publisher) finish(ctx context.Context, o client.PublishOptions, isAwaited bool) (*api.Snapshot, error) {
+	snapshot, unheld, err := p.publishNext(ctx, o, isAwaited)
 	if err != nil {
 		return nil, err
 	}
 	switch {
 	case snapshot.GetMissing():
 		err = fmt.Errorf("snapshot %s is published; keep the volume open, and run tidemark fsck: %w", snapshot.Id, client.ErrMissing)
-		return nil, errors.Join(err, v.keepWrites(snapshot))
+		return nil, errors.Join(err, p.keepWrites(snapshot))
 	case unheld == nil:
-		err = v.advance(snapshot)
+		err = p.advance(snapshot)
 	case api.ReasonOf(unheld).Retryable() && !api.HoldInDoubt.In(unheld):
 		err = unheld // the next try asks again
 	default:
-		err = v.keepWrites(snapshot)
+		err = p.keepWrites(snapshot)
 	}
 	if snapshot == nil {
 		return nil, errors.Join(fmt.Errorf("%w: %w", api.SnapshotDeleted, client.ErrDeleted), err)
@@ -194,8 +203,8 @@ func (v *Volume) finish(ctx context.Context, o client.PublishOptions, isAwaited 
 //
 // After any doubt it repeats the publish, whose answer is final. A catalog that has gone back in time
 // refuses that, or makes another snapshot, which is checked in its turn.
-func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions, isAwaited bool) (snapshot *api.Snapshot, unheld, err error) {
-	next := v.next.chain
+func (p *publisher) publishNext(ctx context.Context, o client.PublishOptions, isAwaited bool) (snapshot *api.Snapshot, unheld, err error) {
+	next := p.v.next.chain
 	timeout := slowestAnswer
 	if isAwaited {
 		timeout = checkTimeout // The caller can have its snapshot without the proof, but no later checkpoint can begin.
@@ -210,7 +219,7 @@ func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions, isAwa
 			timeout = max(timeout, min(time.Since(began), 2*checkTimeout))
 		}
 		if err == nil || errors.Is(err, client.ErrDeleted) {
-			v.noteSequence(next.draft)
+			p.noteSequence(next.draft)
 		}
 		switch {
 		case errors.Is(err, client.ErrDeleted):
@@ -218,21 +227,21 @@ func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions, isAwa
 		case err != nil && refused(err) && doubted != nil:
 			// This reason has the checkpoint repeated from what it has frozen.
 			err = fmt.Errorf("%w: the catalog has lost snapshot %s just after it published it: %v", api.NotFound, doubted.Id, err)
-			return nil, nil, errors.Join(err, v.abandonNext())
+			return nil, nil, errors.Join(err, p.abandonNext())
 		case err != nil && refused(err), api.FutureToken.In(err) && ids.FarAhead(next.draft.PublishRequest().GetToken()):
-			return nil, nil, errors.Join(err, v.abandonNext())
+			return nil, nil, errors.Join(err, p.abandonNext())
 		case err != nil:
 			return nil, nil, err
 		case snapshot.Id == doubted.GetId():
 			return snapshot, unheld, nil
 		}
-		if err := v.link(snapshot); err != nil {
+		if err := p.link(snapshot); err != nil {
 			return nil, nil, notRecorded(snapshot, err)
 		}
 		unheld = next.awaitProof(ctx, timeout)
 		if unheld == nil {
 			asking, cancel := context.WithTimeout(ctx, timeout)
-			shown, err := v.findSnapshot(asking, snapshot.Id)
+			shown, err := p.v.findSnapshot(asking, snapshot.Id)
 			cancel()
 			if err == nil && shown.Id == snapshot.Id {
 				snapshot.Missing = shown.Missing
@@ -250,7 +259,8 @@ func refused(err error) bool {
 }
 
 // link makes a snapshot the one that the volume names.
-func (v *Volume) link(snapshot *api.Snapshot) error {
+func (p *publisher) link(snapshot *api.Snapshot) error {
+	v := p.v
 	record := v.record
 	if record.Snapshot == snapshot.Id {
 		return nil
@@ -268,12 +278,13 @@ func (v *Volume) link(snapshot *api.Snapshot) error {
 //
 // If only a layer is missing, the checkpoint still has its hold. The volume keeps that until it has a later
 // one, as it does for any last checkpoint.
-func (v *Volume) keepWrites(snapshot *api.Snapshot) error {
-	if err := v.writeReceipt(snapshot); err != nil {
+func (p *publisher) keepWrites(snapshot *api.Snapshot) error {
+	v := p.v
+	if err := p.writeReceipt(snapshot); err != nil {
 		return err
 	}
 	if !snapshot.GetMissing() {
-		return v.abandonNext()
+		return p.abandonNext()
 	}
 	record := v.record
 	record.Published = &record.Next.Chain
@@ -283,28 +294,29 @@ func (v *Volume) keepWrites(snapshot *api.Snapshot) error {
 	}
 	v.next.chain.isNext.Store(false)
 	v.next.chain.Retain()
-	v.setPublished(v.next.chain)
+	p.setPublished(v.next.chain)
 	v.setNext(nil)
 	return nil
 }
 
 // setPublished takes over the caller's use of a chain, which may be nil, and releases the one before.
-func (v *Volume) setPublished(published *chain) {
-	if v.published != nil {
-		v.published.Release()
+func (p *publisher) setPublished(published *chain) {
+	if p.published != nil {
+		p.published.Release()
 	}
-	v.published = published
+	p.published = published
 }
 
 // advance is step 5. The snapshot is nil if it has been deleted.
-func (v *Volume) advance(snapshot *api.Snapshot) error {
+func (p *publisher) advance(snapshot *api.Snapshot) error {
+	v := p.v
 	// A flush that fails must not stop this step, which may be what frees the disk. The receipt then comes with the new base.
-	err := v.writeReceipt(snapshot)
+	err := p.writeReceipt(snapshot)
 	if err != nil && !errors.Is(err, errNotFlushed) {
 		return err
 	}
 	next := v.next
-	record := v.recordWithOutcome(snapshot)
+	record := p.recordWithOutcome(snapshot)
 	record.Snapshot = snapshot.GetId()
 	record.Base = *record.Next
 	record.Inherited = min(record.Inherited, commonDepth(v.base.record.Layers, next.chain.record.Layers))
@@ -326,8 +338,8 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 		return err
 	}
 	next.chain.isNext.Store(false)
-	if !v.extendsBase(next.chain) {
-		v.dropMerge()
+	if !v.stacker.extendsBase(next.chain) {
+		v.stacker.dropMerge()
 	}
 	if omitted != nil {
 		omitted.Retain()
@@ -347,7 +359,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	if earlier != nil {
 		earlier.Release()
 	}
-	v.setPublished(nil)
+	p.setPublished(nil)
 	if record.Extension == nil {
 		v.setExtension(nil)
 	}
@@ -366,20 +378,21 @@ func (v *Volume) setNext(next *uploaded) {
 }
 
 // abandonNext gives up the next chain, and leaves its changes to a later checkpoint.
-func (v *Volume) abandonNext() error {
-	record := v.record
+func (p *publisher) abandonNext() error {
+	record := p.v.record
 	record.Next = nil
-	if err := v.saveDurably(record); err != nil {
+	if err := p.v.saveDurably(record); err != nil {
 		return err
 	}
-	v.setNext(nil)
+	p.v.setNext(nil)
 	return nil
 }
 
 // finishEarlier finds the outcome of a checkpoint whose caller gave up or died in step 3. The data
 // would be safe without that outcome. But if the checkpoint was published, it could end up dated
 // after its successor, and retention would then keep the wrong one.
-func (v *Volume) finishEarlier(ctx context.Context) error {
+func (p *publisher) finishEarlier(ctx context.Context) error {
+	v := p.v
 	if v.next == nil {
 		return nil
 	}
@@ -388,11 +401,11 @@ func (v *Volume) finishEarlier(ctx context.Context) error {
 	}
 	draft := v.next.chain.draft
 	if draft == nil || draft.PublishRequest() == nil {
-		return v.abandonNext() // the catalog has lost its hold, or its request was never sent
+		return p.abandonNext() // the catalog has lost its hold, or its request was never sent
 	}
 	sent := draft.PublishRequest()
 	ttl := time.Duration(sent.TtlMs) * time.Millisecond
-	_, err := v.finish(ctx, client.PublishOptions{Namespace: sent.Namespace, Labels: sent.Labels, Follows: sent.Follows, TTL: ttl, Checkpoint: sent.Checkpoint}, false)
+	_, err := p.finish(ctx, client.PublishOptions{Namespace: sent.Namespace, Labels: sent.Labels, Follows: sent.Follows, TTL: ttl, Checkpoint: sent.Checkpoint}, false)
 	if v.next != nil {
 		return err
 	}
@@ -401,7 +414,8 @@ func (v *Volume) finishEarlier(ctx context.Context) error {
 
 // finishInBackground calls finishEarlier until it succeeds. It takes the lock Volume.publishing
 // itself for each try.
-func (v *Volume) finishInBackground() {
+func (p *publisher) finishInBackground() {
+	v := p.v
 	v.m.tasks.start(func() {
 		var pause backoff.Backoff
 		wait := waits.For("an interrupted checkpoint to be finished")
@@ -412,7 +426,7 @@ func (v *Volume) finishInBackground() {
 				return
 			}
 			ctx, cancel := timeout.Try(v.ctx, finishRound)
-			err := v.finishEarlier(ctx)
+			err := p.finishEarlier(ctx)
 			cancel()
 			v.publishing.give()
 			if err == nil || v.ctx.Err() != nil {

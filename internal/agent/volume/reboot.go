@@ -172,7 +172,8 @@ func withUnknownOutcome(err error, next *position, earlier string) error {
 }
 
 // checkRecovered refuses a checkpoint whose caller could take it for one from before the crash. It needs the lock Volume.publishing.
-func (v *Volume) checkRecovered(o PublishOptions) error {
+func (p *publisher) checkRecovered(o PublishOptions) error {
+	v := p.v
 	lost := v.rebooted
 	if lost == nil {
 		return nil

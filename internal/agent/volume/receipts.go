@@ -58,7 +58,7 @@ func (v *Volume) whenSettled(ctx context.Context, do func(context.Context) error
 	err := v.publishing.take(ctx)
 	if err == nil {
 		defer v.publishing.give()
-		err = v.finishEarlier(ctx)
+		err = v.publisher.finishEarlier(ctx)
 	}
 	if v.ctx.Err() != nil {
 		return ErrClosed
@@ -159,8 +159,8 @@ func (v *Volume) ForgetOpening() error {
 // of that checkpoint until a flush succeeds, or the record has it as the base.
 var errNotFlushed = errors.New("the host's disk has failed to flush the volume's writes")
 
-func (v *Volume) flushPublished() error {
-	if err := v.overlay.FlushAgain(); err != nil {
+func (p *publisher) flushPublished() error {
+	if err := p.v.overlay.FlushAgain(); err != nil {
 		return fmt.Errorf("%w: %w", errNotFlushed, err)
 	}
 	return nil
@@ -168,18 +168,18 @@ func (v *Volume) flushPublished() error {
 
 // flushForReceipt begins the flush that a token's receipt will need, so that it runs beside the upload. The
 // checkpoint's generation must be complete. After a failure, writeReceipt flushes again.
-func (v *Volume) flushForReceipt(o PublishOptions) (await func() (isFlushed bool)) {
+func (p *publisher) flushForReceipt(o PublishOptions) (await func() (isFlushed bool)) {
 	outcome := make(chan bool, 1)
-	isStarted := o.Token != "" && v.m.tasks.start(func() { outcome <- v.overlay.FlushAgain() == nil })
+	isStarted := o.Token != "" && p.v.m.tasks.start(func() { outcome <- p.v.overlay.FlushAgain() == nil })
 	return func() bool { return isStarted && <-outcome }
 }
 
 // recordWithOutcome returns the volume's record with the receipt of the next checkpoint.
-func (v *Volume) recordWithOutcome(snapshot *api.Snapshot) volumeRecord {
-	next := v.record.Next
+func (p *publisher) recordWithOutcome(snapshot *api.Snapshot) volumeRecord {
+	next := p.v.record.Next
 	r := &receipt.Receipt{Token: next.Token, Snapshot: proto.CloneOf(snapshot), Mode: next.Mode, Suspends: next.Suspends}
-	r.SetPublish(v.next.chain.draft.PublishRequest())
-	record := v.record
+	r.SetPublish(p.v.next.chain.draft.PublishRequest())
+	record := p.v.record
 	record.Last = r
 	isLasting := r.Publish.TtlMs == 0
 	if !next.Unchanged || record.Work != nil && isLasting {
@@ -191,28 +191,29 @@ func (v *Volume) recordWithOutcome(snapshot *api.Snapshot) volumeRecord {
 // writeReceipt records the outcome of the next checkpoint. The volume's record gets it in memory, and the disk gets
 // that with the record that drops Next. A token's receipt is synced now, so that a crash in between does not hide the outcome.
 // After errNotFlushed, nothing has the outcome. The caller must hold the lock Volume.publishing.
-func (v *Volume) writeReceipt(snapshot *api.Snapshot) error {
+func (p *publisher) writeReceipt(snapshot *api.Snapshot) error {
+	v := p.v
 	if err := v.m.disk.fileLastReceipt(v.id, v.record); err != nil {
 		return err
 	}
-	record := v.recordWithOutcome(snapshot)
+	record := p.recordWithOutcome(snapshot)
 	if record.Last.Token == "" {
 		v.setRecord(record)
 		return nil
 	}
 	// After a reboot the receipt acknowledges the checkpoint, even if the record does not have it yet.
 	if !v.next.isFlushed {
-		if err := v.flushPublished(); err != nil {
+		if err := p.flushPublished(); err != nil {
 			return err
 		}
 	}
 	v.setRecord(record)
-	if v.receiptsWritten%keptReceipts == 0 {
+	if p.receiptsWritten%keptReceipts == 0 {
 		v.receipts().DropOld(keptReceipts)
 		// If a reboot took the open's receipt, its repeat would make a volume that lacks this one. There may be none.
 		_ = dirs.Sync(v.receipts().Path(receipt.OpenKey))
 	}
-	v.receiptsWritten++
+	p.receiptsWritten++
 	return v.m.disk.fileReceipt(v.id, record.Last)
 }
 

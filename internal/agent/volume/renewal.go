@@ -53,15 +53,16 @@ func (r *volumeRecord) extendWith(extension *chain) {
 
 // uploadThroughRenewals is upload, during which the volume may be extended. It reports whether that has happened
 // after the chain got its terms, or may have.
-func (v *Volume) uploadThroughRenewals(ctx context.Context, generation uint64, o PublishOptions) (next *chain, omits string, isRenewed bool, err error) {
+func (p *publisher) uploadThroughRenewals(ctx context.Context, generation uint64, o PublishOptions) (next *chain, omits string, isRenewed bool, err error) {
+	v := p.v
 	for {
 		v.lent.give()
-		next, omits, err = v.upload(ctx, generation, o)
+		next, omits, err = v.stacker.upload(ctx, generation, o)
 		if errors.Is(err, api.TokenExpired) { // Its request has waited through a long outage, and the next has a new token.
-			next, omits, err = v.upload(ctx, generation, o)
+			next, omits, err = v.stacker.upload(ctx, generation, o)
 		}
 		_ = v.lent.take(context.Background()) // Extend gives it back when its own context ends
-		isRenewed = v.promoteRenewal()
+		isRenewed = p.promoteRenewal()
 		if !isRenewed || !errors.Is(err, api.GrantLapsed) {
 			return next, omits, isRenewed, err
 		}
@@ -72,7 +73,8 @@ func (v *Volume) uploadThroughRenewals(ctx context.Context, generation uint64, o
 }
 
 // promoteRenewal makes the renewal the extension, and reports whether there was one.
-func (v *Volume) promoteRenewal() bool {
+func (p *publisher) promoteRenewal() bool {
+	v := p.v
 	if v.renewal == nil {
 		return false
 	}
@@ -84,9 +86,9 @@ func (v *Volume) promoteRenewal() bool {
 }
 
 // citeRenewal returns the holds with which to publish a chain whose own terms may have lapsed.
-func (v *Volume) citeRenewal(ctx context.Context) ([]string, error) {
-	if err := v.settleExtension(ctx); err != nil {
+func (p *publisher) citeRenewal(ctx context.Context) ([]string, error) {
+	if err := p.v.settleExtension(ctx); err != nil {
 		return nil, err
 	}
-	return v.citations(ctx)
+	return p.v.citations(ctx)
 }

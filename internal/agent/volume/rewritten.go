@@ -23,8 +23,8 @@ const (
 
 // rewritesLastLayer reports whether a view's layer should take the place of a parent's last. Either answer
 // gives the right files, so after an error it says no. The caller must hold the lock Volume.publishing.
-func (v *Volume) rewritesLastLayer(ctx context.Context, p parent, view *overlay.View) bool {
-	if v.merge != nil && !isClosed(v.merge.done) {
+func (s *stacker) rewritesLastLayer(ctx context.Context, p parent, view *overlay.View) bool {
+	if s.merge != nil && !isClosed(s.merge.done) {
 		return false // That would cancel the merge, and so would each later checkpoint.
 	}
 	depth := p.chain.depth()

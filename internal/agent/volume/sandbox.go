@@ -71,9 +71,9 @@ func (d destination) placement() placement {
 }
 
 // destinationOf needs the lock Volume.publishing.
-func (v *Volume) destinationOf(ctx context.Context, o PublishOptions) (destination, error) {
-	place := v.record.Sandbox
-	namespace, err := v.namespaceOf(o)
+func (p *publisher) destinationOf(ctx context.Context, o PublishOptions) (destination, error) {
+	place := p.v.record.Sandbox
+	namespace, err := p.v.namespaceOf(o)
 	switch {
 	case err != nil:
 		return destination{}, err
@@ -82,7 +82,7 @@ func (v *Volume) destinationOf(ctx context.Context, o PublishOptions) (destinati
 	case o.SaveAs == "":
 		return destination{namespace, place.NextCheckpoint()}, nil
 	}
-	id, err := v.sandboxToSaveAs(ctx, o.SaveAs)
+	id, err := p.sandboxToSaveAs(ctx, o.SaveAs)
 	if err != nil {
 		return destination{}, err
 	}
@@ -114,7 +114,8 @@ func (v *Volume) namespaceOf(o PublishOptions) (string, error) {
 }
 
 // sandboxToSaveAs returns the ID of the sandbox with a name, and creates that if need be. Under a grant, the scheduler does both.
-func (v *Volume) sandboxToSaveAs(ctx context.Context, name string) (string, error) {
+func (p *publisher) sandboxToSaveAs(ctx context.Context, name string) (string, error) {
+	v := p.v
 	if terms := v.record.Terms; terms != nil {
 		isAnother := v.record.Sandbox != nil && v.record.Sandbox.ID == terms.Sandbox && v.record.Sandbox.Name != name
 		if terms.Sandbox == "" || isAnother || v.record.Borrowed {
@@ -135,7 +136,8 @@ func (v *Volume) sandboxToSaveAs(ctx context.Context, name string) (string, erro
 
 // noteSequence records in memory where a published checkpoint has left the sandbox. The disk
 // gets that with the record that drops Next. Until then, a restart repeats the publish and comes here again.
-func (v *Volume) noteSequence(published *client.Draft) {
+func (p *publisher) noteSequence(published *client.Draft) {
+	v := p.v
 	sent := published.PublishRequest().GetCheckpoint()
 	if sent == nil {
 		return

@@ -55,7 +55,7 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	}
 	// Finish any earlier checkpoint first. If it finished later, it would release the extension
 	// without having used it. During an upload there is none.
-	if err := v.finishEarlier(ctx); err != nil {
+	if err := v.publisher.finishEarlier(ctx); err != nil {
 		return fmt.Errorf("the last checkpoint has no outcome yet: %w", err)
 	}
 	claim := v.m.holds.claim

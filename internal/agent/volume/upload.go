@@ -8,36 +8,41 @@ import (
 	"github.com/tidemark/tidemark/layer"
 )
 
-// This file chooses the chain on which a checkpoint's layer lies. The caller of any function in it must
-// hold the lock Volume.publishing.
+// A stacker turns a volume's changes into a layer. It chooses the chain on which that lies, and merges to keep the
+// chain short. It changes nothing of the volume. The caller of any of its methods must hold the lock Volume.publishing.
+type stacker struct {
+	v         *Volume
+	placement placement // of the latest checkpoint
+	merge     *merge    // the one that is running or waits to be used, or nil
+}
 
 // upload is step 1 of a checkpoint. It returns the new chain, which the caller must release, and its position's Omits.
-func (v *Volume) upload(ctx context.Context, generation uint64, o PublishOptions) (next *chain, omits string, err error) {
-	view, err := v.overlay.View(generation)
+func (s *stacker) upload(ctx context.Context, generation uint64, o PublishOptions) (next *chain, omits string, err error) {
+	view, err := s.v.overlay.View(generation)
 	if err != nil {
 		return nil, "", err
 	}
 	defer view.Release()
-	c, err := v.contentOf(ctx, view, o.Omit)
+	c, err := s.contentOf(ctx, view, o.Omit)
 	if err != nil {
 		return nil, "", err
 	}
 	c.hot = o.WorkingSet
-	next, err = v.uploadContent(ctx, c, o.Last)
-	return next, v.fileToKeep(c), err
+	next, err = s.uploadContent(ctx, c, o.Last)
+	return next, s.fileToKeep(c), err
 }
 
-func (v *Volume) uploadContent(ctx context.Context, c content, last bool) (*chain, error) {
-	if v.base.problem() == nil {
-		next, err := v.uploadOnHeldChain(ctx, c, last)
+func (s *stacker) uploadContent(ctx context.Context, c content, last bool) (*chain, error) {
+	if s.v.base.problem() == nil {
+		next, err := s.uploadOnHeldChain(ctx, c, last)
 		if errors.Is(err, api.QuotaExceeded) {
-			next, err = v.uploadSmaller(ctx, c, err)
+			next, err = s.uploadSmaller(ctx, c, err)
 		}
 		if !isOutOfReach(err) {
 			return next, err
 		}
 	}
-	return v.uploadOnSurvivors(ctx, c)
+	return s.uploadOnSurvivors(ctx, c)
 }
 
 // isOutOfReach reports whether a layer may have been refused because its parent is lost. NotGranted can mean
@@ -47,9 +52,9 @@ func isOutOfReach(err error) bool {
 }
 
 // uploadOnHeldChain puts the layer on the base, on a merged copy of it, or on as much of it as the content allows.
-func (v *Volume) uploadOnHeldChain(ctx context.Context, c content, last bool) (*chain, error) {
-	if c.usable < v.base.depth() {
-		return v.uploadOnPrefix(ctx, c, c.usable, 0)
+func (s *stacker) uploadOnHeldChain(ctx context.Context, c content, last bool) (*chain, error) {
+	if c.usable < s.v.base.depth() {
+		return s.uploadOnPrefix(ctx, c, c.usable, 0)
 	}
 	urgency := layer.Background
 	if last {
@@ -57,14 +62,14 @@ func (v *Volume) uploadOnHeldChain(ctx context.Context, c content, last bool) (*
 	}
 	var noRoom error
 	for {
-		parent, err := v.chooseParent(ctx, urgency)
+		parent, err := s.chooseParent(ctx, urgency)
 		if err != nil {
 			return nil, errors.Join(noRoom, err)
 		}
-		parent.withoutLast = v.rewritesLastLayer(ctx, parent, c.view)
-		next, err := v.uploadOn(ctx, parent, c)
+		parent.withoutLast = s.rewritesLastLayer(ctx, parent, c.view)
+		next, err := s.uploadOn(ctx, parent, c)
 		if parent.isShared && isOutOfReach(err) {
-			v.merge.shared.Forget()
+			s.merge.shared.Forget()
 		}
 		if !errors.Is(err, errNoRoomForIndex) || urgency == layer.Forced {
 			return next, err
@@ -77,49 +82,49 @@ func (v *Volume) uploadOnHeldChain(ctx context.Context, c content, last bool) (*
 // uploadOnSurvivors is for a base whose last layers the catalog has lost in a salvage.
 // The new layer lies on those that are left, and includes what the others
 // had. That comes from the cache, or from the store until the operator resumes deletion.
-func (v *Volume) uploadOnSurvivors(ctx context.Context, c content) (*chain, error) {
-	next, err := v.uploadOnPrefix(ctx, c, c.usable, 0)
+func (s *stacker) uploadOnSurvivors(ctx context.Context, c content) (*chain, error) {
+	next, err := s.uploadOnPrefix(ctx, c, c.usable, 0)
 	if err != nil {
 		return nil, err
 	}
-	next.rescued = v.extension != nil
+	next.rescued = s.v.extension != nil
 	return next, nil
 }
 
 // uploadSmaller is for a checkpoint that its quota has refused. Deleting snapshots frees none of the layers that the
 // volume holds, so it could never be saved again. It replaces those that only it uses by one, which has its changes too.
-func (v *Volume) uploadSmaller(ctx context.Context, c content, refusal error) (*chain, error) {
-	if v.base.depth() == 0 {
+func (s *stacker) uploadSmaller(ctx context.Context, c content, refusal error) (*chain, error) {
+	if s.v.base.depth() == 0 {
 		return nil, refusal
 	}
-	shared, err := v.base.sharedLayers(ctx)
+	shared, err := s.v.base.sharedLayers(ctx)
 	if err != nil {
 		return nil, refusal
 	}
 	depth := min(shared, c.usable)
-	replaces := v.base.storedAbove(depth)
+	replaces := s.v.base.storedAbove(depth)
 	if replaces == 0 {
 		return nil, refusal
 	}
-	return v.uploadOnPrefix(ctx, c, depth, replaces)
+	return s.uploadOnPrefix(ctx, c, depth, replaces)
 }
 
 // uploadOnPrefix puts the layer on the base's first layers, or on fewer if the catalog has lost some. It
 // includes what the others had. For replaces, see newLayer.
-func (v *Volume) uploadOnPrefix(ctx context.Context, c content, depth int, replaces int64) (*chain, error) {
-	v.dropMerge()
-	cited, err := v.citations(ctx)
+func (s *stacker) uploadOnPrefix(ctx context.Context, c content, depth int, replaces int64) (*chain, error) {
+	s.dropMerge()
+	cited, err := s.v.citations(ctx)
 	if err != nil {
 		return nil, err
 	}
-	prefix, err := v.m.holds.pinSurvivors(ctx, v.base, depth, cited, v.extension != nil)
+	prefix, err := s.v.m.holds.pinSurvivors(ctx, s.v.base, depth, cited, s.v.extension != nil)
 	if err != nil {
 		return nil, err
 	}
 	defer prefix.Release()
 	if prefix.depth() < depth {
-		v.m.log.Warn("the catalog has lost layers of a volume, so its checkpoint includes their data",
-			"volume", v.name, "lost", v.base.depth()-prefix.depth())
+		s.v.m.log.Warn("the catalog has lost layers of a volume, so its checkpoint includes their data",
+			"volume", s.v.name, "lost", s.v.base.depth()-prefix.depth())
 	}
-	return v.uploadOn(ctx, parent{chain: prefix, covers: prefix.depth(), replaces: replaces}, c)
+	return s.uploadOn(ctx, parent{chain: prefix, covers: prefix.depth(), replaces: replaces}, c)
 }

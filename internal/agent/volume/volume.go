@@ -55,14 +55,11 @@ type Volume struct {
 	// publishing is held by whoever moves the volume from one chain to the next.
 	// Changing record, base and next takes mu too, so either is enough to read them.
 	publishing turn
-	lent       turn      // free only during an upload; see renewal.go
-	merge      *merge    // the one that is running or waits to be used, or nil
-	published  *chain    // as in the record
-	placement  placement // of the latest checkpoint
+	lent       turn // free only during an upload; see renewal.go
+	stacker    stacker
+	publisher  publisher
 	closed     bool
 	endsSaved  bool // StopIfSaved has found nothing to lose
-	// receiptsWritten counts this process's calls of writeReceipt.
-	receiptsWritten int
 
 	// These limit StopIfSaved, NeedsCheckpoint, IsConfirmedAfterReboot and rescueImage.
 	closeTimeout, scheduleTimeout, rebootTimeout, rescueTimeout backoff.Timeout
@@ -89,6 +86,7 @@ func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
 	none := make(chan struct{})
 	close(none)
 	v := &Volume{m: m, id: id, name: record.Name, replaces: record.Replaces, record: record, rebooted: record.Rebooted, publishing: newTurn(), lent: newTurn(), last: none, settled: none}
+	v.stacker.v, v.publisher.v = v, v
 	v.lent <- struct{}{}
 	v.captures = m.newBacklog(id)
 	now := time.Now()
@@ -387,12 +385,12 @@ func (v *Volume) remove(leave func(*Volume)) error {
 // letGo releases all that a volume uses, once it has no record.
 func (v *Volume) letGo() {
 	v.cancel(ErrClosed)
-	v.dropMerge()
+	v.stacker.dropMerge()
 	if v.overlay != nil {
 		v.overlay.Close()
 	}
 	v.setNext(nil)
-	v.setPublished(nil)
+	v.publisher.setPublished(nil)
 	v.setExtension(nil)
 	v.setOmitted(nil)
 	v.outcomes.abandon()

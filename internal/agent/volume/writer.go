@@ -47,7 +47,8 @@ func (m *Manager) beginWriterAnyway(ctx context.Context, started time.Time) writ
 }
 
 // describeWriter tells retention what the checkpoint of a generation displaces.
-func (v *Volume) describeWriter(o *client.PublishOptions, generation uint64, isFork bool) {
+func (p *publisher) describeWriter(o *client.PublishOptions, generation uint64, isFork bool) {
+	v := p.v
 	o.Writer = strconv.FormatUint(cmp.Or(v.record.First, v.id), 10)
 	o.FirstHolder = v.record.Writer.Holder
 	o.Step = int64(generation)
