@@ -89,3 +89,21 @@ These are thousands of requests a second from `qemu-img bench -t writeback`, on 
 **Through FUSE, the mapping's gain is within the noise.** Buffered writes to one file take turns in the kernel, so each costs a whole round trip.
 The last column is a trial of one line in `openFlags`, which returns `FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES`. It still misses half a local file's speed, and halves repeated reads.
 It was not taken. For just the VMMs' descriptors it may be worth that, since a guest has its own cache. But `mustSync` and the accounting of mapped pages go by the file, and would have to go by the handle.
+
+## Asynchronous direct writes
+
+The kernel keeps a FUSE file locked while a write waits for its answer, unless that write is both direct and asynchronous. QEMU can send those with no change to the agent.
+These are thousands of requests a second from `qemu-img bench` on 256 MiB. Each is the median of three interleaved runs, on four cores of a busy machine.
+
+| | Write 4 KiB, 32 at once | Write 1 MiB | Write 1 MiB, 4 at once | Read 4 KiB again, 32 at once |
+|---|--:|--:|--:|--:|
+| A local file, with QEMU's defaults | 100 | 2.0 | 2.7 | 100 |
+| A volume, with QEMU's defaults | 9.9 | 1.0 | 0.9 | 105 |
+| `cache=none` | 11 | 1.0 | 1.1 | 43 |
+| **`cache=none,aio=native`** | **46** | **1.3** | **1.5** | 67 |
+| `cache=none,aio=io_uring` | 42 | 1.0 | 1.6 | 52 |
+
+With `aio=native`, parallel writes are 2.2 times slower than a local file's, and sequential ones 1.5. **With the defaults they are still 10 and 2 times slower.** The guide now names the options.
+
+The agent could give every VMM's descriptor direct I/O, as in the trial above. That was not built. The kernel would then read straight into the guest's pinned pages, which write tracking does not see.
+So each capture would need the extra stops that only `cache=none` has now, and the tracker could no longer tell from a descriptor's flags that it needs them.

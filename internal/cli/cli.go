@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/internal/base/startheap"
 	"github.com/tidemark/tidemark/internal/base/version"
 )
 
@@ -25,6 +26,7 @@ var root = &cobra.Command{
 
 // Main runs the command that the arguments name, and exits.
 func Main() {
+	startheap.Release()
 	arrangeHelp()
 	checkFlagValues(root)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
