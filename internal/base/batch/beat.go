@@ -11,7 +11,7 @@ const (
 	ShortestBeat, LongestBeat = 2 * time.Millisecond, 8 * time.Millisecond
 
 	// The beat doubles at each of these rates, in packets a second.
-	busyRate, veryBusyRate = 2500, 10_000
+	busyRate, veryBusyRate = 1000, 10_000
 	rateMemory             = 250 * time.Millisecond
 )
 
