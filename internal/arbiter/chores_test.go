@@ -1,6 +1,7 @@
 package arbiter
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +46,21 @@ func TestChoresShareCommitsOnceTheirCreditIsSpent(t *testing.T) {
 		time.Sleep(choreEarnedEvery)
 		if !chore(work, aRide) {
 			t.Error("it has earned no credit")
+		}
+	})
+}
+
+func TestCallsShareCommitsWhileNoneCanBeAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, rows := startLoop(t, func(l *Loop) { l.CannotAnswer = func() bool { return true } })
+		first, second := ask(t, loop, 1), ask(t, loop, 1)
+		if rows.commits.Load() != 0 {
+			t.Fatal("a call has started a commit at once")
+		}
+		time.Sleep(longestRide)
+		rows.outcomes <- nil
+		if err := errors.Join(<-first, <-second); err != nil || rows.commits.Load() != 1 {
+			t.Errorf("after %d commits: %v", rows.commits.Load(), err)
 		}
 	})
 }

@@ -25,6 +25,10 @@ const (
 // A Loop is an Arbiter for concurrent callers. While one group is being committed, it decides the
 // next one, so the groups grow with the load.
 type Loop struct {
+	// CannotAnswer reports whether a quick commit would gain nothing, as in an outage of the bucket. All decisions
+	// then ride. It must not block, and may be nil. Set it before Run.
+	CannotAnswer func() bool
+
 	order      *Order
 	grants     queue
 	background chan Request
@@ -130,6 +134,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	}()
 	var pace pacer
 	var pausing, riding <-chan time.Time
+	var rideIsOver bool
 	for l.order.Err() == nil {
 		filled := l.grants.filled
 		background := l.background
@@ -157,14 +162,14 @@ func (l *Loop) Run(ctx context.Context) error {
 		case <-pausing:
 			pausing = nil
 		case <-riding:
-			l.awaited = true
+			rideIsOver = true
 		case <-ctx.Done():
 			l.order.Abandon(ErrEnded)
 		}
 		if decisions, _ := l.order.Open(); decisions == 0 {
 			// Decisions that failed are in no group, so no cut would give their share back.
 			l.share = 0
-		} else if !l.awaited && l.share < backgroundShare {
+		} else if !rideIsOver && l.mayWaitForCompany() {
 			if riding == nil { // All of a node's shards end their rides together, and so share a sync.
 				riding = time.After(batch.UntilNext(longestRide, time.Now()))
 			}
@@ -178,7 +183,7 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.open = make([]Request, 0, len(l.inFlight))
 			l.share = 0
 			l.bytes = 0
-			l.awaited, riding = false, nil
+			l.awaited, rideIsOver, riding = false, false, nil
 		}
 		batch.Run(l.failed, nil)
 		l.failed = nil
@@ -200,6 +205,14 @@ func (l *Loop) decideQueued(most int) {
 			l.decide(detour{Request: r, priority: Grant})
 		}
 	}
+}
+
+// mayWaitForCompany reports whether the open group is not yet worth a commit.
+func (l *Loop) mayWaitForCompany() bool {
+	if l.full() || l.share >= backgroundShare {
+		return false
+	}
+	return !l.awaited || l.CannotAnswer != nil && l.CannotAnswer()
 }
 
 func (l *Loop) full() bool {

@@ -31,13 +31,16 @@ func (g *gated) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	return func() error { return errors.Join(wait(), <-g.outcomes) }
 }
 
-func startLoop(t *testing.T) (*Loop, *gated) {
+func startLoop(t *testing.T, options ...func(*Loop)) (*Loop, *gated) {
 	rows := &gated{Shard: memory.New(), outcomes: make(chan error)}
 	order, err := Begin(t.Context(), rows, Settings{Clock: &clock.System{}, TokenWindow: time.Hour})
 	if err != nil {
 		t.Fatal(err)
 	}
 	loop := NewLoop(order)
+	for _, set := range options {
+		set(loop)
+	}
 	go loop.Run(t.Context())
 	t.Cleanup(func() { close(rows.outcomes) })
 	return loop, rows

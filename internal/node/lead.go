@@ -85,6 +85,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		WaitsForStore: func() bool { return n.config.WaitsForStore(rows.Voters()) }, Voters: rows.Voters,
 		Overlap: ownership.DefaultOverlap, LacksRoom: n.layers.Log(id).LacksRoom,
 	})
+	loop.CannotAnswer = owner.CannotAnswer
 	thrifty := collector.Thrifty(owner, &n.clock, owner.Spacing, n.engine.Shards)
 	local := &server.Local{
 		Shard: &shard.Shard{

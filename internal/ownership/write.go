@@ -118,6 +118,9 @@ func (o *Owner) Stalled() bool {
 	return o.writingSince != nil && o.Clock.Monotonic()-*o.writingSince > stallAfter
 }
 
+// CannotAnswer reports whether nearly every answer now waits for a bucket that is silent.
+func (o *Owner) CannotAnswer() bool { return o.lacksLease(o.Clock.Monotonic()) && o.Stalled() }
+
 // spacingAfter applies P2 to the write of a record, given the number of the one before it.
 func (o *Owner) spacingAfter(record recovery.Record, previous uint64) time.Duration {
 	if record.Complete || previous == 0 { // Under a complete record, pins wait too.
