@@ -315,6 +315,7 @@ type LookUpSourceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`                 // as in CreateSandboxRequest
 	ForPin        bool                   `protobuf:"varint,50,opt,name=for_pin,json=forPin,proto3" json:"for_pin,omitempty"` // it is a snapshot, which another shard is about to pin
+	Authorised    bool                   `protobuf:"varint,51,opt,name=authorised,proto3" json:"authorised,omitempty"`       // that pin is allowed, so the snapshot's head is to be lent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +364,13 @@ func (x *LookUpSourceRequest) GetForPin() bool {
 	return false
 }
 
+func (x *LookUpSourceRequest) GetAuthorised() bool {
+	if x != nil {
+		return x.Authorised
+	}
+	return false
+}
+
 // What a new sandbox starts from.
 type SandboxSource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -373,6 +381,7 @@ type SandboxSource struct {
 	Refusal       uint32                 `protobuf:"varint,5,opt,name=refusal,proto3" json:"refusal,omitempty"`    // why it cannot be used, as a schema.Refusal; only a caller who may read it is told
 	Missing       bool                   `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`    // as in Snapshot
 	Marks         []*Mark                `protobuf:"bytes,50,rep,name=marks,proto3" json:"marks,omitempty"`        // only for a pin
+	Lent          bool                   `protobuf:"varint,51,opt,name=lent,proto3" json:"lent,omitempty"`         // its shard knows that others may grant pins of its head
 	Popular       bool                   `protobuf:"varint,7,opt,name=popular,proto3" json:"popular,omitempty"`    // it is a snapshot from which many sandboxes have started, so its links should linger
 	Group         uint64                 `protobuf:"varint,8,opt,name=group,proto3" json:"group,omitempty"`        // of the shard that answers
 	unknownFields protoimpl.UnknownFields
@@ -456,6 +465,13 @@ func (x *SandboxSource) GetMarks() []*Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *SandboxSource) GetLent() bool {
+	if x != nil {
+		return x.Lent
+	}
+	return false
 }
 
 func (x *SandboxSource) GetPopular() bool {
@@ -685,10 +701,13 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1e.tidemark.v1.GetSandboxRequestR\arequest\"n\n" +
 	"\x19ListShardSandboxesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSandboxesRequestR\arequest\"F\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSandboxesRequestR\arequest\"f\n" +
 	"\x13LookUpSourceRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x17\n" +
-	"\afor_pin\x182 \x01(\bR\x06forPin\"\x8d\x02\n" +
+	"\afor_pin\x182 \x01(\bR\x06forPin\x12\x1e\n" +
+	"\n" +
+	"authorised\x183 \x01(\bR\n" +
+	"authorised\"\xa1\x02\n" +
 	"\rSandboxSource\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1f\n" +
@@ -697,7 +716,8 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\tnamespace\x18\x04 \x01(\tR\tnamespace\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\rR\arefusal\x12\x18\n" +
 	"\amissing\x18\x06 \x01(\bR\amissing\x12'\n" +
-	"\x05marks\x182 \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12\x18\n" +
+	"\x05marks\x182 \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12\x12\n" +
+	"\x04lent\x183 \x01(\bR\x04lent\x12\x18\n" +
 	"\apopular\x18\a \x01(\bR\apopular\x12\x14\n" +
 	"\x05group\x18\b \x01(\x04R\x05group\"\xe7\x01\n" +
 	"\x0ePinBaseRequest\x121\n" +

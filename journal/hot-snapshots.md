@@ -55,3 +55,11 @@ These are single runs of four nodes on four cores of a busy machine: `bench --pr
 
 So it costs about 5% where one shard would have been enough. **The gain is not measured,** since four cores fill before one shard does.
 A scheduler that resolves a name for each grant, on a node that leads shard 0, still costs that shard one read each.
+
+## What the simulation found
+
+I had run only one family of schedules. `TestAges` then found a bug that could cost a snapshot. A caller that does not say when its writer began is dated by its oldest hold on the parent, and the parent's shard could not see a borrowed one.
+So its publish counted as later than it was, and a rule let it displace newer pushes. The layer's row now says that it is lent, before any such pin is granted, and its holders count as having begun long ago. A layer with 256 holds always did.
+Asking every shard that has a link would have needed no flag, but would put all of them on such a publish's path.
+
+Two leaks after salvages were the checker's. It had never met a hold on a link, took one for broken, and so never released it.

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A pin whose token names another shard than its snapshot's is borrowed: the named shard grants it, on its link to the
@@ -35,4 +36,19 @@ func (tx *Tx) borrow(req Request, lent Lent) (schema.TokenRecord, error) {
 	}
 	lent.Head.Row = link.ID.Serial
 	return tx.HoldLinkedBase(req, lent.Head)
+}
+
+// NoteLent reports whether other shards may grant pins of a snapshot's head, once this answer has left. If allow
+// is set, they may from now on. The head's shard must know of that, since it dates a writer by its holds (policy.HeldSince).
+func (tx *Tx) NoteLent(head ids.Layer, allow bool) (isLent bool) {
+	layer, err := tx.SealedLayer(head)
+	if err != nil {
+		return false
+	}
+	if allow && !layer.Lent {
+		layer.Lent, layer.SealStamp = true, tx.Stamp()
+		tx.PutLayer(layer)
+	}
+	tx.RestsOn(layer.SealStamp)
+	return layer.Lent
 }

@@ -154,8 +154,8 @@ func (c calls) ListShardSandboxes(ctx context.Context, req *api.ListShardSandbox
 }
 
 type sourceQuestion struct {
-	source string
-	forPin bool
+	source             string
+	forPin, authorised bool
 }
 
 func (c calls) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
@@ -165,7 +165,7 @@ func (c calls) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (
 	if c.inbound {
 		return ask(ctx)
 	}
-	return c.sources.read(ctx, sourceQuestion{req.Source, req.ForPin}, ask)
+	return c.sources.read(ctx, sourceQuestion{req.Source, req.ForPin, req.Authorised}, ask)
 }
 
 func (c calls) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinResponse, error) {

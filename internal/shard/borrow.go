@@ -20,7 +20,7 @@ import (
 // This file has both ends of a borrowed pin; see catalog/borrow.go.
 
 // lend answers LookUpSource for such pins.
-func (s *Shard) lend(ctx context.Context, id ids.Snapshot) (*api.SandboxSource, error) {
+func (s *Shard) lend(ctx context.Context, id ids.Snapshot, isAuthorised bool) (*api.SandboxSource, error) {
 	s.replacements.beforePinning(ctx, id, s.Admission.readersWait)
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.SandboxSource, error) {
 		snapshot, err := tx.Snapshot(id)
@@ -35,6 +35,7 @@ func (s *Shard) lend(ctx context.Context, id ids.Snapshot) (*api.SandboxSource, 
 		if !refused {
 			tx.AllowEarly()
 			tx.RestsOn(snapshot.Stamp)
+			reply.Lent = tx.NoteLent(snapshot.Head, isAuthorised)
 			reply.WrappedKey, reply.Missing = []byte(snapshot.Key), !tx.Whole(tx.State, snapshot.Head)
 		}
 		return reply, tx.State.Serving()
@@ -48,14 +49,17 @@ type loan struct {
 	lent     catalog.Lent
 }
 
+var errNotLent = errors.New("the snapshot's shard has not lent it; retry with the same token")
+
 // borrows reports whether a pin is to be borrowed.
 func (s *Shard) borrows(pin *catalog.Pin) bool {
 	_, namesShard := pin.Token.NamedShard()
 	return namesShard && pin.Snapshot.Serial != 0 && pin.Snapshot.Shard != s.ID
 }
 
-func (s *Shard) askForLoan(ctx context.Context, snapshot string) (*loan, error) {
-	answer, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpSource, &api.LookUpSourceRequest{Source: snapshot, ForPin: true})
+func (s *Shard) askForLoan(ctx context.Context, snapshot string, isAuthorised bool) (*loan, error) {
+	question := &api.LookUpSourceRequest{Source: snapshot, ForPin: true, Authorised: isAuthorised}
+	answer, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpSource, question)
 	if api.ReasonOf(err) == api.NotFound { // There is no such shard.
 		answer, err = &api.SandboxSource{Refusal: uint32(schema.UnknownSnapshot)}, nil
 	}
@@ -69,8 +73,21 @@ func (s *Shard) askForLoan(ctx context.Context, snapshot string) (*loan, error) 
 		l.lent.Refusal = schema.Refusal(answer.Refusal)
 	} else if answer.Missing {
 		l.lent.Refusal = schema.ErrMissing
+	} else if !answer.Lent {
+		l.lent.Refusal = errNotLent
 	}
 	return l, f.err
+}
+
+// completeLoan asks again for the first pin of a snapshot. Its shard then writes a row, which no stranger may cause.
+func (c *pinCall) completeLoan(ctx context.Context, denied error) (err error) {
+	if denied == nil && c.loan.lent.Refusal == errNotLent {
+		c.loan, err = c.s.askForLoan(ctx, c.loan.snapshot, true)
+	}
+	if err == nil {
+		c.pin.Lent = &c.loan.lent
+	}
+	return err
 }
 
 // authorise does not ask about a borrowed snapshot again.

@@ -58,11 +58,10 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 	pin.TrustsRepeats = pin.HasTicket && !req.ChecksReceipts
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
 	if s.borrows(pin) {
-		c.loan, err = s.askForLoan(ctx, req.GetSnapshot())
+		c.loan, err = s.askForLoan(ctx, req.GetSnapshot(), false)
 		if err != nil {
 			return err
 		}
-		pin.Lent = &c.loan.lent
 	}
 	permit, denied := c.authorise(ctx)
 	lacksHold := api.ReasonOf(denied) == api.NotGranted || errors.Is(denied, grants.ErrCitedHoldInDoubt)
@@ -73,6 +72,11 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 		}
 		if replaces {
 			permit, denied = grants.ForLostHold(req), nil
+		}
+	}
+	if c.loan != nil {
+		if err := c.completeLoan(ctx, denied); err != nil {
+			return err
 		}
 	}
 	applyPermit(&pin.Request, permit, denied)

@@ -198,7 +198,7 @@ func (sb Sandboxes) LookUpSource(ctx context.Context, req *api.LookUpSourceReque
 	if f.err != nil {
 		return nil, f.err
 	}
-	return sb.s.lend(ctx, id.snapshot)
+	return sb.s.lend(ctx, id.snapshot, req.Authorised)
 }
 
 func (sb Sandboxes) newSourceCall(req *api.LookUpSourceRequest) Call {

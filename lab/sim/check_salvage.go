@@ -54,7 +54,7 @@ func (c *salvageChecker) readReferences(v *schema.View) {
 	}
 	for _, hold := range allHolds(v) {
 		if hold.ID.Holder != schema.LinkHolder && !slices.Contains(c.fences, hold.ID.Holder) {
-			c.noteReference(hold.ID.String(), hold.Layer, &holder{})
+			c.noteReference(hold.ID.String(), hold.Head(), &holder{})
 		}
 	}
 	c.w.reachIf(slices.ContainsFunc(c.fences, func(n uint32) bool { return !slices.Contains(v.Fenced(0, maxSteps), n) }), fenceLost)

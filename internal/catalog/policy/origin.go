@@ -57,7 +57,10 @@ func OldestHold(v *schema.View, holder uint32, layer ids.Layer) (_ schema.Hold, 
 // it made that one. It returns 0 if the holder does not hold the layer.
 func HeldSince(v *schema.View, holder uint32, layer ids.Layer) int64 {
 	hold, mayHold := OldestHold(v, holder, layer)
+	row, _ := v.LayerOrLink(layer.Serial)
 	switch {
+	case row.Lent: // Its oldest hold may be on another shard.
+		return LongAgo
 	case !mayHold:
 		return 0
 	case hold.ID.Serial == 0:

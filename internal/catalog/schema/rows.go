@@ -92,7 +92,9 @@ type Layer struct {
 
 	Payer       Payer
 	NeverSealed bool   // it is open, or was condemned while it was
-	SealStamp   uint64 // the stamp of the decision that sealed it; see shipping.go
+	SealStamp   uint64 // the stamp of the decision that sealed it, or set Lent; see shipping.go
+	// Lent says that other shards may have granted pins of it, which this shard cannot see.
+	Lent bool
 
 	// Published is the creation time of its latest snapshot, or 0. A link has
 	// the time that the snapshots of its children must come after. See policy/age.go.
@@ -175,7 +177,7 @@ func (l *Layer) sealAndPayer(c *codec) {
 	named := l.Payer.Namespace != "" && l.Payer.Namespace != tenants.DefaultNamespace && !l.Synthetic
 	signed := l.Payer.Credential != ""
 	stamped := l.SealStamp != 0
-	c.flags(&l.NeverSealed, &named, &signed, &stamped, &l.Payer.OnlyHost)
+	c.flags(&l.NeverSealed, &named, &signed, &stamped, &l.Payer.OnlyHost, &l.Lent)
 	if stamped {
 		newer(c, l.ID.Serial, &l.SealStamp)
 	}
