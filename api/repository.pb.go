@@ -2397,7 +2397,7 @@ type PinResponse struct {
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	// Many build on the held layer, so its children are best spread over the shards. See AddLayersRequest.
 	Popular bool `protobuf:"varint,40,opt,name=popular,proto3" json:"popular,omitempty"`
-	// The snapshot is pinned a thousand times a second. For the next minute, let the tokens of its pins name other shards.
+	// The snapshot is pinned so often that its shard is busy. For the next minute, let the tokens of its pins name other shards.
 	Hot             bool  `protobuf:"varint,50,opt,name=hot,proto3" json:"hot,omitempty"`
 	PublishedUnixMs int64 `protobuf:"varint,41,opt,name=published_unix_ms,json=publishedUnixMs,proto3" json:"published_unix_ms,omitempty"` // only between shards: the date of the latest snapshot of the chain
 	unknownFields   protoimpl.UnknownFields
@@ -4734,6 +4734,7 @@ type GetSnapshotResponse struct {
 	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`    // the whole chain, from one consistent view; reading it takes no hold
 	Intact        bool                   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"` // `only_if_intact` was set, and the node has made that check
+	Hot           bool                   `protobuf:"varint,50,opt,name=hot,proto3" json:"hot,omitempty"`      // as in PinResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4785,6 +4786,13 @@ func (x *GetSnapshotResponse) GetChain() []*Layer {
 func (x *GetSnapshotResponse) GetIntact() bool {
 	if x != nil {
 		return x.Intact
+	}
+	return false
+}
+
+func (x *GetSnapshotResponse) GetHot() bool {
+	if x != nil {
+		return x.Hot
 	}
 	return false
 }
@@ -6307,11 +6315,12 @@ const file_repository_proto_rawDesc = "" +
 	"\n" +
 	"or_trashed\x18? \x01(\bR\torTrashed\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
-	"citedHolds\"\x90\x01\n" +
+	"citedHolds\"\xa2\x01\n" +
 	"\x13GetSnapshotResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12\x16\n" +
-	"\x06intact\x18\x03 \x01(\bR\x06intactJ\x04\b?\x10@\"\xb1\x03\n" +
+	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x10\n" +
+	"\x03hot\x182 \x01(\bR\x03hotJ\x04\b?\x10@\"\xb1\x03\n" +
 	"\x14ListSnapshotsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +

@@ -85,8 +85,8 @@ func (s *Signer) Sign(g Grant) (string, error) {
 	return text, nil
 }
 
-// TokenToGrant returns the Token for a Grant that names a snapshot. Once it is asked for one snapshot a hundred times
-// a second, its tokens spread those pins over the shards. It then asks a node, four times a second, which shards are well.
+// TokenToGrant returns the Token for a Grant that names a snapshot. While that is hot, its tokens spread
+// the pins over the shards. It then asks a node, four times a second, which shards are well.
 func (c *Client) TokenToGrant(ctx context.Context, snapshot string) string {
 	return c.rpc.TokenToGrant(ctx, snapshot).String()
 }

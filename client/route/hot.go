@@ -2,11 +2,13 @@ package route
 
 import (
 	"context"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -15,8 +17,12 @@ import (
 const (
 	// A snapshot counts as hot for about this long. Its pins then go to its own shard again, which says whether it still is.
 	hotFor = time.Minute
-	// A scheduler sees no reply that would say so. It goes by whether it grants this many pins of the snapshot a second.
-	manyTokens = 100
+	// A scheduler sees no reply that would say so. It asks about a snapshot that it grants twice within a second or two,
+	// once in askAgainAfter. It need not ask if it grants manyTokens a second by itself.
+	askAgainAfter = 5 * time.Second
+	manyTokens    = 100
+	// Other schedulers may grant the snapshot too. All choose among the same few shards, so that their links are shared.
+	fewShards = 8
 )
 
 type hotSnapshots struct {
@@ -24,6 +30,7 @@ type hotSnapshots struct {
 	until          map[string]time.Time
 	counted        time.Time
 	tokens, before map[string]int // since then, and in the second before
+	asked          map[string]time.Time
 	// granted has when each shard last granted a pin.
 	granted map[uint32]time.Time
 }
@@ -35,9 +42,13 @@ func (h *hotSnapshots) notePinned(shard int, snapshot string, isHot bool, now ti
 		h.granted = map[uint32]time.Time{}
 	}
 	h.granted[uint32(shard)] = now
-	if !isHot {
-		return
+	if isHot {
+		h.noteHot(snapshot, now)
 	}
+}
+
+// noteHot needs mu to be locked.
+func (h *hotSnapshots) noteHot(snapshot string, now time.Time) {
 	if h.until == nil || len(h.until) >= mostPopular {
 		h.until = map[string]time.Time{}
 	}
@@ -50,8 +61,8 @@ func (h *hotSnapshots) isHot(snapshot string, now time.Time) bool {
 	return now.Before(h.until[snapshot])
 }
 
-// countToken reports whether this Router has made manyTokens for a snapshot, in this second or the last.
-func (h *hotSnapshots) countToken(snapshot string, now time.Time) (many bool) {
+// countToken returns how many tokens this Router has made for a snapshot in this second or the last, whichever had more.
+func (h *hotSnapshots) countToken(snapshot string, now time.Time) int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if passed := now.Sub(h.counted); passed >= time.Second {
@@ -61,7 +72,7 @@ func (h *hotSnapshots) countToken(snapshot string, now time.Time) (many bool) {
 		}
 	}
 	h.tokens[snapshot]++
-	return max(h.tokens[snapshot], h.before[snapshot]) >= manyTokens
+	return max(h.tokens[snapshot], h.before[snapshot])
 }
 
 // proven returns the shards that have granted a pin lately.
@@ -76,16 +87,50 @@ func (h *hotSnapshots) proven(now time.Time) (shards []uint32) {
 	return shards
 }
 
-// TokenToGrant returns a new token for another host's pin of a snapshot. If that is hot, the token names any shard that is well.
+// takeTurnToAsk reports whether it is time to ask about a snapshot.
+func (h *hotSnapshots) takeTurnToAsk(snapshot string, now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if now.Sub(h.asked[snapshot]) < askAgainAfter {
+		return false
+	}
+	if h.asked == nil || len(h.asked) >= mostPopular {
+		h.asked = map[string]time.Time{}
+	}
+	h.asked[snapshot] = now
+	return true
+}
+
+func (r *Router) askWhetherHot(snapshot string) {
+	ctx, cancel := context.WithTimeout(r.life, askAgainAfter)
+	defer cancel()
+	if reply, _ := r.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: snapshot}); reply.GetHot() {
+		r.hot.mu.Lock()
+		defer r.hot.mu.Unlock()
+		r.hot.noteHot(snapshot, time.Now())
+	}
+}
+
+// TokenToGrant returns a new token for another host's pin of a snapshot. If that is hot, the token names a shard that is well.
 func (r *Router) TokenToGrant(ctx context.Context, snapshot string) ids.Token {
-	if many := r.hot.countToken(snapshot, time.Now()); !many {
+	now := time.Now()
+	tokens := r.hot.countToken(snapshot, now)
+	if tokens < manyTokens && !r.hot.isHot(snapshot, now) {
+		if tokens > 1 && r.hot.takeTurnToAsk(snapshot, now) {
+			go r.askWhetherHot(snapshot)
+		}
 		return ids.NewToken()
 	}
 	open := r.openShards(ctx)
 	if len(open) == 0 {
 		return ids.NewToken()
 	}
-	return ids.NewToken().For(ids.Shard(open[rand.N(len(open))]))
+	among := fewShards
+	if tokens >= manyTokens {
+		among = len(open)
+	}
+	first := int(crc32.ChecksumIEEE([]byte(snapshot)) % uint32(len(open)))
+	return ids.NewToken().For(ids.Shard(open[(first+rand.N(among))%len(open)]))
 }
 
 // TokenToPin returns a new token for the Router's own pin of a snapshot. If that is hot, the token names a shard that
@@ -97,7 +142,7 @@ func (r *Router) TokenToPin(ctx context.Context, snapshot string) ids.Token {
 	}
 	home := uint32(shardOf(snapshot).shard)
 	shard, found := r.chooseShard(slices.DeleteFunc(r.hot.proven(now), func(shard uint32) bool { return shard == home }))
-	if many := r.hot.countToken(snapshot, now); many || !found {
+	if tokens := r.hot.countToken(snapshot, now); tokens >= manyTokens || !found {
 		shard, found = r.chooseShard(r.openShards(ctx))
 	}
 	if !found {

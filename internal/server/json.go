@@ -30,7 +30,7 @@ func (jsonCodec) MarshalAppend(b []byte, reply any) ([]byte, error) {
 		}
 	case *api.GetSnapshotResponse:
 		chain = r.Chain
-		reply = &api.GetSnapshotResponse{Snapshot: r.Snapshot, Intact: r.Intact}
+		reply = &api.GetSnapshotResponse{Snapshot: r.Snapshot, Intact: r.Intact, Hot: r.Hot}
 	}
 	b, err := protojson.MarshalOptions{}.MarshalAppend(b, reply.(proto.Message))
 	if err != nil || len(chain) == 0 {

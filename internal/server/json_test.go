@@ -61,7 +61,7 @@ func parse(t *testing.T, data []byte) (value any) {
 
 func TestTheShortCutKnowsEveryField(t *testing.T) {
 	for m, known := range map[proto.Message]int{
-		&api.PinResponse{}: 11, &api.GetSnapshotResponse{}: 3, &api.Layer{}: 6, &api.LayerSpec{}: 6, &api.Transfer{}: 3,
+		&api.PinResponse{}: 11, &api.GetSnapshotResponse{}: 4, &api.Layer{}: 6, &api.LayerSpec{}: 6, &api.Transfer{}: 3,
 	} {
 		if m.ProtoReflect().Descriptor().Fields().Len() != known {
 			t.Errorf("%T has changed; bring json.go up to date, and then this count", m)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -132,37 +130,4 @@ func (c *pinCall) borrowedReply(ctx context.Context, decided error) (proto.Messa
 		reply.Marks, reply.Popular = c.loan.answer.Marks, true
 	}
 	return reply, nil
-}
-
-// A snapshot is hot while its own shard grants this many pins of it a second. A borrowed pin takes longer, and needs two shards.
-const hotPins = 1000
-
-// heat counts the pins of popular snapshots. It affects only placement, so it may be wrong.
-type heat struct {
-	mu    sync.Mutex
-	slots [64]pinCount
-}
-
-type pinCount struct {
-	snapshot     uint64
-	second       int64
-	pins, before int // in that second, and in the one before
-}
-
-// note counts a pin, and reports whether its snapshot is hot.
-func (h *heat) note(snapshot uint64, now time.Time) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	c, second := schema.Slot(h.slots[:], snapshot), now.Unix()
-	switch {
-	case c.second < second-1, c.snapshot != snapshot && c.pins+c.before == 0:
-		*c = pinCount{snapshot: snapshot, second: second}
-	case c.snapshot != snapshot: // The busier of two snapshots keeps the slot.
-		c.pins, c.before = max(c.pins-1, 0), max(c.before-1, 0)
-		return false
-	case c.second < second:
-		c.second, c.pins, c.before = second, 0, c.pins
-	}
-	c.pins++
-	return max(c.pins, c.before) >= hotPins
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -171,5 +172,6 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	reply.Snapshot.Missing = w.missing
 	reply.Snapshot.SandboxExpiresUnixMs = checked.GetSandboxExpiresUnixMs() // A plain read must not wait for the sandbox's row.
 	reply.Intact = req.OnlyIfIntact
+	reply.Hot = s.heat.isHot(id.Serial, time.Now())
 	return reply, nil
 }

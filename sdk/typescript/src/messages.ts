@@ -908,6 +908,8 @@ export interface GetSnapshotResponse {
   chain: Layer[];
   /** `only_if_intact` was set, and the node has made that check */
   intact: boolean;
+  /** as in PinResponse */
+  hot: boolean;
 }
 
 /** Where to send a call to save a hop. It is only a hint. A reply that took the extra hop has
@@ -1521,7 +1523,7 @@ export interface PinResponse {
   encryptionKey: Uint8Array;
   /** Many build on the held layer, so its children are best spread over the shards. See AddLayersRequest. */
   popular: boolean;
-  /** The snapshot is pinned a thousand times a second. For the next minute, let the tokens of its pins name other shards. */
+  /** The snapshot is pinned so often that its shard is busy. For the next minute, let the tokens of its pins name other shards. */
   hot: boolean;
   /** only between shards: the date of the latest snapshot of the chain */
   publishedUnixMs: number;

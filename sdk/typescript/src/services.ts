@@ -810,6 +810,7 @@ const schema: Schema = {
     snapshot: { type: "Snapshot", shape: "optional" },
     chain: { type: "Layer", shape: "list" },
     intact: { type: "boolean" },
+    hot: { type: "boolean" },
   },
   GetTopologyRequest: {
     brief: { type: "boolean" },

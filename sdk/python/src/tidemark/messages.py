@@ -965,6 +965,8 @@ class GetSnapshotResponse:
     """the whole chain, from one consistent view; reading it takes no hold"""
     intact: bool = False
     """`only_if_intact` was set, and the node has made that check"""
+    hot: bool = False
+    """as in PinResponse"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1631,7 +1633,7 @@ class PinResponse:
     popular: bool = False
     """Many build on the held layer, so its children are best spread over the shards. See AddLayersRequest."""
     hot: bool = False
-    """The snapshot is pinned a thousand times a second. For the next minute, let the tokens of its pins name other shards."""
+    """The snapshot is pinned so often that its shard is busy. For the next minute, let the tokens of its pins name other shards."""
     published_unix_ms: int = 0
     """only between shards: the date of the latest snapshot of the chain"""
 

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOnlyASnapshotThatIsPinnedOftenIsHot(t *testing.T) {
+func TestOnlyASnapshotThatKeepsItsShardBusyIsHot(t *testing.T) {
 	var h heat
 	now := time.Unix(1000, 0)
 	pinForASecond := func(pins int) (isHot bool) {
@@ -21,7 +21,7 @@ func TestOnlyASnapshotThatIsPinnedOftenIsHot(t *testing.T) {
 	for _, step := range []struct {
 		pins  int
 		isHot bool
-	}{{hotPins / 2, false}, {2 * hotPins, true}, {hotPins / 2, true}, {hotPins / 2, false}} {
+	}{{busyPins / 4, false}, {busyPins, true}, {busyPins / 4, true}, {busyPins / 4, false}} {
 		if isHot := pinForASecond(step.pins); isHot != step.isHot {
 			t.Errorf("at %d pins a second, hot is %v", step.pins, isHot)
 		}
