@@ -9,12 +9,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
 )
 
 // holdNextSnapshot makes a stand-in wait in its next snapshot until release is called.
@@ -114,6 +117,32 @@ func TestAFirecrackerIsSavedAlthoughAProcessorStallsThroughItsPause(t *testing.T
 	for range 2 {
 		w.wantMemoryOfItsState(h.volume("checkpoint", "vm", "--firecracker", f.where.Socket))
 	}
+	if !f.isRunning() {
+		t.Fatal("the VM was left paused")
+	}
+}
+
+func TestAFirecrackerIsSavedAlthoughTheServerDiesWhileAProcessorStalls(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startTrackingHost()
+	h.needResend()
+	f := h.runStandIn(false)
+	f.order(order{Stalls: true})
+	pid, err := vmm.Listener(w.ctx, f.where.Socket)
+	w.check(err)
+	during := h.beginCommand("checkpoint", "vm", "--firecracker", f.where.Socket)
+	stopped, stalled := regexp.MustCompile(`(?m)^State:\tt`), regexp.MustCompile(`(?m)^SigPnd:\t0*[1-9a-f]`)
+	w.eventually("the main thread is held for a stalled processor", func() bool {
+		main, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
+		return stopped.Match(main) && slices.ContainsFunc(threads, func(path string) bool {
+			status, _ := os.ReadFile(path)
+			return stalled.Match(status)
+		})
+	})
+	h.KillServer()
+	w.check(during.await())
+	w.wantMemoryOfItsState(h.volume("checkpoint", "vm", "--firecracker", f.where.Socket))
 	if !f.isRunning() {
 		t.Fatal("the VM was left paused")
 	}

@@ -5,11 +5,28 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/firecracker"
 )
+
+// firecrackerHolder is a process that the agent's server leaves beside a Firecracker whose pause waits for the store.
+var firecrackerHolder = &cobra.Command{
+	Use:    firecracker.HoldCommand + " PID",
+	Short:  "Keep a Firecracker from giving up on its processors",
+	Hidden: true,
+	Args:   cobra.ExactArgs(1),
+	RunE: func(_ *cobra.Command, args []string) error {
+		pid, err := strconv.Atoi(args[0])
+		if err != nil {
+			return err
+		}
+		return firecracker.Hold(pid)
+	},
+}
 
 func init() {
 	req := &api.AttachFirecrackerRequest{Firecracker: &api.Firecracker{}}
@@ -44,5 +61,5 @@ a saved VM, that is loaded and resumed. Otherwise configure and boot one afterwa
 		}
 		return a.object(resp, nil)
 	})
-	volumeGroup.AddCommand(cmd)
+	volumeGroup.AddCommand(cmd, firecrackerHolder)
 }

@@ -12,7 +12,9 @@
 With Firecracker 1.16.2, an outage of 40 s began once a pause was waiting for a fault. Without this fix, that checkpoint and five later ones failed. With it, they succeeded (one run each). Three earlier set-ups missed the moment, because the guest had its page by then.
 `SIGSTOP` would stop the processor too, before its answer. Failing the read would kill the guest. And no request of the API takes a late answer out of the queue.
 
-**What is left.** If the agent may not trace Firecracker, or its server is replaced during that wait, Firecracker can still give up. The agent then refuses it as before, and saves only the disks.
+**Third fix.** The thread ran on when its tracer died, so a restart of the agent during the outage undid the second fix. The tracer is now a process of its own, which lives only for such a wait (`TestAFirecrackerIsSavedAlthoughTheServerDiesWhileAProcessorStalls`). Only the stand-in has run this.
+
+**What is left.** If the agent may not trace Firecracker, or that process is killed too, as with its container, Firecracker can still give up. The agent then refuses it as before, and saves only the disks.
 
 **Cost.** Each read of memory that reaches the agent takes a lock twice. A pause that meets a fault keeps the whole VM and its API waiting until the store is back.
 

@@ -7,9 +7,12 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -73,23 +76,27 @@ func (p process) suspendTimeout() (end func()) {
 		pid, err := p.pid(ctx)
 		for isWaiting := err == nil; isWaiting; isWaiting = clock.Sleep(ctx, stallCheckInterval) {
 			if hasStalledProcessor(pid) {
-				_ = tracee.Hold(pid, func() { awaitProcessors(ctx, pid) }) // without this, a late answer is noted as such
+				// A thread runs on when its tracer ends, so that is a process of its own, which outlives this server.
+				holder := exec.CommandContext(ctx, "/proc/self/exe", "volume", HoldCommand, strconv.Itoa(pid))
+				holder.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+				_ = holder.Run() // without it, a late answer is noted as such
 			}
 		}
 	}()
 	return cancel
 }
 
-// awaitProcessors returns once the processors have answered a request to pause.
-func awaitProcessors(ctx context.Context, pid int) {
-	for hasStalledProcessor(pid) {
-		if !clock.Sleep(ctx, 20*time.Millisecond) {
-			return
+// HoldCommand is the subcommand of `tidemark volume` that calls Hold.
+const HoldCommand = "hold-firecracker"
+
+// Hold stops a Firecracker's main thread until its processors have answered a request.
+func Hold(pid int) error {
+	return tracee.Hold(pid, func() {
+		for hasStalledProcessor(pid) {
+			time.Sleep(20 * time.Millisecond)
 		}
-	}
-	if ctx.Err() == nil {
 		_, _ = countWakeups(pid) // each answers before it sleeps
-	}
+	})
 }
 
 // pendingSignal matches the status of a processor's thread that has yet to take a signal.
