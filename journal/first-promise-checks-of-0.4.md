@@ -86,3 +86,25 @@ So it collapsed for 15 s, and the shards' writes of their records timed out behi
 
 **The runner** had budgeted 1.3 cores for a run, which is what one takes when it is starved. The loads take whatever they get, so the runs with the most processes suffered most, and the core to which `overload` confines its nodes was everybody's.
 Each run now has two to four cores to itself. That starts 16 at most on 32 cores, and a run on a small machine meets the same conditions as one on a large machine.
+
+## Checks of the redesigns
+
+Each ran once on two cores of a busy machine, soon after its design had landed. So these are no check of the final code either.
+
+| Design | Configuration and seed | What it tried | Result |
+|---|---|---|---|
+| The VM's record | `tracked` 101 | Late attaching, others' sockets, and pauses through the agent's kills | **One wrong error,** since fixed. If a deadline ended just as tracking was declined, the caller got that internal error, which looks final. |
+| Permits | `peers` 102 | 26 right permits, and five kinds of wrong one beside each | Held |
+| Fences' tokens | `racks` 101 | One host or a rack, repeated after a refusal | Held |
+| Early holds | `earlyopens` 104, `tickets` 103, `capturedisasters` 103 | 203 early holds, and 82 repeats that got another hold | Held |
+| Forks and rollbacks on the host | `branchdisasters` 106, `branches` 108 | 77 forks and 67 rollbacks through recoveries, and then under grants, on remote agents | Held |
+| Relatives' memory | `relatives` 113 | 140 mappings that shared a base | Held |
+| Hot snapshots | `secure` 110, `tickets` 112 | Pins on other shards, also through recoveries | Held. It did not find the wrong date of such a pin's writer, which the simulation did. |
+| Increments and intents | `sudden` 105 and 108, `distant` 109 | Nodes that die in a rush | Held, but see below |
+| The mirror | `mirror` 108 | 203 snapshots and three sandboxes in the last rush | No rule broke. Its 40 s had too few deletions by a rule for a verdict. |
+
+**The first runs of `sudden` proved nothing about intents.** They also held with the planted bug `coldStartDropsIntents`. A checkpoint's own commit is shipped some 20 ms after its answer, and a write that is on its way arrives although its node is dead.
+So the gateway now delays the looks at layers, and then refuses the log. The planted bug then lost five checkpoints in one disaster.
+
+Two first results were the check's own mistakes. It fenced holders by their IDs from before a salvage, and it rolled back to an abandoned capture without the grant that this needs.
+A fork of such a capture takes no grant, so under grants it is refused. The caller must open its snapshot instead.

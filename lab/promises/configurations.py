@@ -77,6 +77,7 @@ CONFIGURATIONS: list[Configuration] = [
     Check("mirror", "--distance 20 --extension mirror --loads api,agent"),
     Check("distant", "--secure --distance 20 --loads sandboxes,forks,captures"),
     Check("distantsalvages", "--distance 20 --extension salvages --loads agent,captures"),
+    Check("relatives", "--extension tracked --loads branches"),
     Torture("torture-1", ""),
     Torture("torture-2", "--spares 2 --system-clock"),
     Torture("torture-3", "--nodes 5 --replicas 5"),

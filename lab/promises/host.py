@@ -31,8 +31,16 @@ class Host:
             )
         return request
 
+    def pin_request(self, snapshot: str) -> dict:
+        """Its token may name a shard, as for a hot snapshot."""
+        return self.request(token=self.token_for_any_shard(), grant={"snapshot": snapshot}, snapshot=snapshot, presign=True)
+
+    def token_for_any_shard(self) -> str:
+        is_named = self.run.upgraded() and random.random() < 0.4
+        return token(shard=random.randrange(self.run.shards) if is_named else None)
+
     def pin(self, snapshot, delay=0):
-        request = self.request(grant={"snapshot": snapshot}, snapshot=snapshot, presign=True)
+        request = self.pin_request(snapshot)
         self.run.rest(delay)
         return self.c.call("Pin", request)
 
@@ -59,8 +67,7 @@ class Host:
                 parts = [os.urandom(random.randint(100, 4000))]
                 specs.append({"kind": kind, "size": len(parts[0]), "sha256": sha(parts[0])})
             blobs.append(parts)
-        is_named = anywhere and self.run.upgraded() and random.random() < 0.4
-        made = token(shard=random.randrange(self.run.shards) if is_named else None)
+        made = self.token_for_any_shard() if anywhere else token()
         request = self.request(cite, token=made, parent=parent, layers=specs, presign=True, namespace=namespace, **more)
         if encrypted:
             request["encryptionKey"] = base64.b64encode(key).decode()

@@ -9,17 +9,19 @@ import sys
 from dataclasses import dataclass
 
 from boxes import Json, clear_up, delete
-from client import Agent, Client, PrefixedRun, Refused, RemoteAgent, Run, digest, token
+from client import Agent, Client, PrefixedRun, Refused, RemoteAgent, Run, digest, sha, token
 from load_files import Commands
+from mapper import Mapper
 from sandbox import Lost, Sandbox, life
 from templates import Files, new_template, restored
 
-NAMESPACE, FORKS, ROLLBACKS, REMOTE = "branches", 299, 300, 302
+NAMESPACE, FORKS, ROLLBACKS, REMOTE, RELATIVES = "branches", 299, 300, 302, 304
 MOST_OPEN = 6
 
 run = Run(sys.argv[1], "branches")
 calls = PrefixedRun(sys.argv[1], "branches-calls", "Branch.")
 user, cli = Client(calls, "user", key=run.scheduler), Commands(calls)
+maps_memory = run.extension == "tracked"  # Under other faults an agent can lose its mount.
 
 
 @dataclass
@@ -35,13 +37,29 @@ class Branch(Sandbox):
         super().__init__(Client(run, "user", key=run.scheduler), "agent, branches", NAMESPACE)
         self.agent, self.life, self.start = agent, life, files
         self.name, self.volume_name = f"{NAMESPACE}/{token()}", f"{NAMESPACE}@{token()}"
+        self.mapper: Mapper | None = None
         self.captures: list[Capture] = []
         self.repeatable: list[tuple[str, Json]] = []
 
     def become(self, volume: Json, files: Files) -> None:
         self.volume, self.memory = volume, files["memory"]
         self.files = {name: bytearray(data) for name, data in files.items()}
+        if maps_memory:
+            self.mapper = Mapper(volume["path"] + "/memory")
+            self.compare_mapping()
+            run.note("Mapped", is_sharing=self.mapper.is_sharing())
         self.compare()
+
+    def compare_mapping(self, is_whole: bool = False) -> None:
+        if self.mapper:
+            start = 0 if is_whole else random.randrange(len(self.memory))
+            end = len(self.memory) if is_whole else start + (1 << 18)
+            run.expect(RELATIVES, "a mapped memory", self.volume_name, sha(self.memory[start:end]), self.mapper.checksum(start, end))
+
+    def unmap(self) -> None:
+        if self.mapper:
+            self.mapper.end()
+            self.mapper = None
 
     def open_from(self, template: str) -> None:
         request = {"name": self.volume_name, "token": token(), "sandbox": self.name, "source": template}
@@ -98,6 +116,8 @@ class Branch(Sandbox):
         return snapshot
 
     def roll_back(self) -> None:
+        self.compare_mapping(is_whole=True)
+        self.unmap()
         request, capture = self.target(), random.choice([None, *self.captures])
         if not capture:
             request["start"] = True
@@ -149,6 +169,8 @@ class Branch(Sandbox):
 
     def finish(self) -> None:
         """Captures become durable in their order, also once the volume is closed."""
+        self.compare_mapping(is_whole=True)
+        self.unmap()
         self.compare()
         if random.random() < 0.5:
             self.capture()
@@ -167,6 +189,7 @@ class Branch(Sandbox):
             delete(user, box["sandbox"]["id"])
 
     def abandon(self) -> None:
+        self.unmap()
         self.agent.call("CloseVolume", {"name": self.volume_name, "discard": True})
 
 
@@ -176,6 +199,7 @@ def take_turns(family: list[Branch]) -> None:
             break
         branch = random.choice(family)
         branch.scribble()
+        branch.compare_mapping()
         draw = random.random()
         if draw < 0.5:
             branch.capture()
@@ -201,7 +225,7 @@ def end(family: list[Branch]) -> None:
 
 def search() -> None:
     """Only the loss of its host excuses a refusal."""
-    template, files = new_template(cli, NAMESPACE)
+    template, files = new_template(cli, NAMESPACE, memory=4 << 20 if maps_memory else 1 << 18)
     host = random.choice(run.hosts)
     agent = RemoteAgent(calls, host, run.scheduler) if run.remote else Agent(calls, host)
     root = Branch(agent, life(agent), files)

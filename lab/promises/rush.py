@@ -11,6 +11,7 @@ from typing import Any
 from boxes import Json, delete_all
 from client import Client, PrefixedRun, Refused, Run, token
 from host import Host
+from world import World
 
 NAMESPACE, CALLERS = "rush", 16
 
@@ -34,6 +35,13 @@ class Halting(Client):
         if self.halted.is_set():
             raise Refused("halted")
         return super().once(*args, **options)
+
+
+def strand_intents(world: World) -> None:
+    """Lets checkpoints ship their intents, and then be answered while the store takes no more of the log."""
+    for mode in ("slow looks", "no log"):
+        world.gateway(mode)
+        time.sleep(0.7)
 
 
 class Rush:

@@ -5,7 +5,7 @@ import signal
 import time
 from pathlib import Path
 
-from rush import Rush
+from rush import Rush, strand_intents
 from world import Faults
 
 REQUEST_LIFE = 25  # seconds, in place of 20 minutes. The gateway delays no request for longer.
@@ -18,10 +18,12 @@ class Salvage(Faults):
         salvage = "salvage", "--config", str(settings), "--yes"
         rush = Rush(self.run, 42)
         time.sleep(self.random.uniform(3, 6))
+        strand_intents(self.w)
         with self.w.alarms_expected():
             for node in self.w.nodes:
                 self.w.procs[node].send_signal(signal.SIGSTOP)
             rush.halt()
+            self.w.gateway("")
             for node in self.w.nodes:
                 self.w.kill(node)
                 shutil.rmtree(self.run.path(node))

@@ -4,11 +4,12 @@ import time
 from collections.abc import Callable
 
 from disasters import RoughDisasters
-from rush import Rush
+from rush import Rush, strand_intents
 
 
 class SuddenDisasters(RoughDisasters):
-    OF_REPLICAS = ["no_disks", "rolled_back_disks", "crash", "crash"]
+    OF_REPLICAS = ["no_disks", "no_disks", "rolled_back_disks", "crash"]
+    disasters = 0
 
     def crash(self) -> None:
         """All disks stay as they were, and nobody helps."""
@@ -22,8 +23,12 @@ class SuddenDisasters(RoughDisasters):
     def lose_early_answers(self, kill: Callable[[], None], first: Callable[[], None] = lambda: None) -> None:
         since, self.rush = self.shipped(), Rush(self.run, 13)
         time.sleep(self.random.uniform(2, 4))
-        self.w.gateway(self.random.choice(["", "", "late", "lose", "slow"]))
-        time.sleep(self.random.uniform(0.1, 1))
+        self.disasters += 1
+        if self.disasters % 2:
+            strand_intents(self.w)
+        else:
+            self.w.gateway(self.random.choice(["", "late", "lose", "slow"]))
+            time.sleep(self.random.uniform(0.1, 1))
         kill()
         self.rush.halt()
         self.w.gateway("")

@@ -22,8 +22,8 @@ def restored(cli: Commands, snapshot: str) -> str:
                 return str(digest({file.name: file.read_bytes() for file in Path(directory).iterdir()}))
 
 
-def new_template(cli: Commands, namespace: str) -> tuple[str, Files]:
-    files = {name: os.urandom(size) for name, size in SIZES.items()}
+def new_template(cli: Commands, namespace: str, **sizes: int) -> tuple[str, Files]:
+    files = {name: os.urandom(size) for name, size in (SIZES | sizes).items()}
     with tempfile.TemporaryDirectory(dir=cli.run.path("tmp")) as directory:
         for name, data in files.items():
             Path(directory, name).write_bytes(data)

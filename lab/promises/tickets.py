@@ -43,7 +43,7 @@ class TicketHolder(Host):
             return all(int(p.get("group", 0)) == self.groups[p.get("shard", 0)] for p in progress)
 
     def pin(self, snapshot: str, delay: float = 0) -> Json:
-        return self.pin_early(self.request(grant={"snapshot": snapshot}, snapshot=snapshot, presign=True))
+        return self.pin_early(self.pin_request(snapshot))
 
     def pin_early(self, request: Json) -> Json:
         while True:
