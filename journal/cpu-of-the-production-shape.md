@@ -47,11 +47,29 @@ The calls that have a goroutine went from about 12% of the samples to 3%, which 
 
 A call that opens or closes many sandboxes would not pay. Each open has its own host and grant, and calls that arrive together already share their commit and their write to the bucket.
 
+On a quiet machine, with three nodes on twelve cores, these are three alternating runs each of be214747 and af7909b8. The second has other changes too, and its opens make one more call, for [an early hold](early-holds.md).
+
+| `tidemark-lab bench life --node-cores 0-11 --step 6s --load start=1500,5000` | Before | After |
+|---|--:|--:|
+| Milliseconds of CPU for a life, at 1,500 a second | 2.84, 2.47, 2.97 | 2.29, 2.56, 2.71 |
+| At 5,000 a second | 1.38, 1.26, 1.44 | **1.07, 1.24, 1.32** |
+
+Other machines took 4 and 7% of the CPU from the last two runs after, and 13% from the last one before.
+
+## Allocations and keys
+
+A reference allocated 49 KB in 340 objects. Decisions now keep one buffer for rows, pins and releases skip the texts that they do not need, a key keeps its HMAC's state, and a sandbox's name is read without a regular expression.
+That left 43 KB in 325 objects, with what other changes added meanwhile. By their shares of the profile, those are about 2% together. **The quiet machine could not show it:** at 8,000 a second a reference took 720, 617 and 622 µs before, and 631, 669 and 730 after, with the log's increments and the opens' second call.
+
+A look-up of a cited hold on another shard took two commits and a goroutine. On sixty machines, over a thousand waited at a popular template's shard. It now takes one commit, in a batch.
+
 ## What is left, largest first
 
-These are estimates.
+These are shares of a profile with the long beat. Nothing in it has more than a twentieth.
 
-1. **Fewer rows for a pin.** Its hold, reference and token are three rows, which each of three replicas writes and later deletes. One record could save 7%.
-2. **Fewer packets.** Sockets and the wake-ups that they cause are a quarter of all. Only callers that send several calls at once can change that.
-3. **Binary grants, and a key that keeps its HMAC's state,** could save 2%. The three SDKs and their users' own signers make today's JSON.
-4. **Heads that keep their compressed entries** could save 2%. Each write now compresses the whole tail again.
+1. **Fewer commits and packets.** At 30 lives a second the nodes already make 500 commits a second, and take over a core of a busy machine. Between 1,500 and 5,000 lives a second, each further life costs only about 0.7 ms.
+2. **The store's requests** take 13%: a HEAD by each witness, and a signature for each layer of each pin.
+3. **Finding rows** takes about 10%, most of it in waits for memory as chains are walked.
+4. **Protobuf's reflection** takes 3%, and a grant's JSON 1%. The three SDKs and their users' own signers make that JSON.
+
+One row for a pin, in place of its hold, reference and token, had been estimated at 7%. That was wrong: applying all rows on all three replicas takes 3.4%, so it could save about 2%, for a change of format.

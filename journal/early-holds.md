@@ -33,3 +33,28 @@ The model `open` has 1,693 states. It fails with no receipt, with a receipt that
 It has no interim hold, whose two shards are those of the model `linked`. The simulation `LostOpens` runs the real code: of 3,000 schedules, 761 lost an open after its early answer, 386 restored its hold, and 323 had an interim hold.
 
 In an outage an open is not early. It would otherwise keep a place that nobody can confirm, and its stamp would hold up reads of that sandbox.
+
+## On a quiet machine
+
+These are three alternating runs each of be214747 and af7909b8, with three nodes on eight cores. The second also has [lingering links](idle-links.md), the log's increments and other changes.
+Other machines took CPU from its last two runs, and from the last of be214747.
+
+```sh
+tidemark-lab bench --production --large-bucket=false --nodes 3 --shards 4 --node-cores 0-7 --layers 300000 --working-set 30000 --rate 8000 --warmup 8s --duration 10s
+```
+
+| Milliseconds, in each run | Before | After |
+|---|--:|--:|
+| An open's hold, p50 | 54, 49, 50 | 8.3, 8.8, 11.5 |
+| An open's hold, p99 | 130, 110, 117 | **26.5, 36.4, 41.5** |
+| Pins and opens' holds, p99 | 78, 65, 68 | 18.2, 27.9, 30.7 |
+| Adds, p99 | 30, 14, 18 | 15.7, 25.7, 25.0 |
+| A fork until its place is promised, p50 | 60, 54, 56 | 47, 48, 55 |
+
+The rate is now held, which it was in no run before. **The p99 of opens' holds by themselves still misses 20 ms.** A fork takes two commits in a row, or four with a new link, and the p99 of one is about 15 ms.
+
+| What could close that | Why it was not built |
+|---|---|
+| Cut a group at once for such a step, without waiting for the beat | A commit is under way for most of a beat anyway. We estimate 1 ms a step, for 5% more CPU. |
+| A lease on a template, as for [the all-clear](all-clear.md) | Every way of deleting a snapshot, and every read that shows a deletion, would have to wait for it. |
+| Confirm the source's read by a round of Raft's heartbeats, with no commit | It needs no clock, no beat and no sync, and would serve cited holds too. It changes both engines and the simulation. Try this next. |

@@ -48,7 +48,7 @@ Sandboxes gain less, because a checkpoint's add stays on its sandbox's shard: fr
 
 ## Why forwarding stays
 
-The aim was to delete its records, and the exchange of loads. Both remain, for callers that name no shard: curl, the Python and TypeScript SDKs, and older agents.
+The aim was to delete its records, and the exchange of loads. Both remain, for callers that name no shard: curl, older agents, and programs in Python or TypeScript that do not call `token_to_spread()`.
 
 | To spread those without a record | Why not |
 |---|---|
@@ -57,3 +57,17 @@ The aim was to delete its records, and the exchange of loads. Both remain, for c
 | One standing order for each popular parent: "tokens after this time hash over so many shards" | It must outlive the parent, for retries. A dead shard would hold up its share of that parent's children for the whole outage. |
 
 Such callers mostly have no ticket, and so wait for the bucket anyway.
+
+Little could go even without them. The records of 0.3 must still be followed and expired, `PinBase` finds the holds of its opens, and the exchange of loads now tells hosts which shards are open.
+
+## One token on two shards
+
+A token that names no shard can still pin a snapshot on each of two shards, with no `token_mismatch`. Both holds are right, and each retry finds its own. Two shards can notice that only if one asks the other, or both ask a third.
+
+| Option | Why not |
+|---|---|
+| Derive the deciding shard from the token, and borrow the snapshot through a link | Nearly every pin would need a link and two shards. A retry from before the upgrade would go to another shard than its first try, and get a second hold. |
+| First claim the token on a shard that derives from it, or from its holder | Every call of an older program would take one more commit, and would fail while that shard is down. The guarantees say that a call by ID needs only its own shard. |
+| That claim, but go on if its shard is silent | It costs the same, and then closes the hole only while all is well. |
+
+So the hole stays for such tokens. One that names its shard is refused everywhere else.
