@@ -119,7 +119,9 @@ func (o *Owner) Stalled() bool {
 }
 
 // CannotAnswer reports whether nearly every answer now waits for a bucket that is silent.
-func (o *Owner) CannotAnswer() bool { return o.lacksLease(o.Clock.Monotonic()) && o.Stalled() }
+func (o *Owner) CannotAnswer() bool {
+	return o.leaseLeft(o.Clock.Monotonic()) < -o.Period/2 // It is 0 before the epoch's first head.
+}
 
 // spacingAfter applies P2 to the write of a record, given the number of the one before it.
 func (o *Owner) spacingAfter(record recovery.Record, previous uint64) time.Duration {
