@@ -39,7 +39,7 @@ For the last two columns above it gives 3.4 and 2.5 to hosts, and 20.7 and 8.3 f
 
 - One packet in each beat gains little, and less as the cluster grows, because a pair of nodes seldom has two things to say in 4 ms. It would make calls wait for a beat, and put Raft behind them. Not built.
 - Direct connections grow with the fleet, and are too quiet for releases to ride. Each node that dies would start tens of thousands of handshakes. Not built.
-- **Cells are the cheapest in the largest cluster, and their connections do not grow.** They are not built yet.
+- **Cells are the cheapest in the largest cluster, and their connections do not grow.** They [lost when they were built](#cells-were-built-and-lost).
 
 ## What was built
 
@@ -66,3 +66,28 @@ A cell need not be a new kind of thing. It is a host's relay, and a shard which 
 4. Pins of a popular snapshot need [a loan](hot-snapshots.md).
 
 The store's requests are then the largest part. About two for each reference come from nodes, in probes of new layers and in retention's reads.
+
+## Cells were built, and lost
+
+New layers and hot pins go to a shard that the host calls directly. For sandboxes, [a patch](../lab/alternatives/cells.patch) lets the host name such shards, and the anchor chooses one with its existing pointer and forward. So it needs no new protocol.
+
+These are single runs of 18 nodes and 18 shards, on four busy cores that were full, at 200 references a second. With `--end-share 1` each sandbox lives on one host, which is the best case for cells.
+
+| Calls that nodes answered for a reference; relayed ones count twice | By the name's hash | On the host's shard |
+|---|--:|--:|
+| `AddLayers` and `Publish`, of which callers made 0.5 | 0.87 | 0.53 |
+| `Release` and `CloseSandbox` | 2.1 | 1.8 |
+| `OpenNewSandbox`, `LookUpSource` and `ExpireForwards` | 0.21 | 0.48 |
+| Packets, most of which are fixed costs at this rate | 121 | 118 |
+| A fork and its open, p50, ms | 169 | 303 |
+
+Checkpoints do lose their relay. But the anchor must ship its choice before the other shard begins, so every fork waits for two writes of the log, and so does its early hold.
+Three references in four are pins of any snapshot, which no placement helps, and in the usual load two opens in three are on another host. So the default stays the hash.
+Cells would pay for sandboxes that make hundreds of checkpoints on one host. Moving a sandbox after its start would serve those without slowing a fork.
+
+## Seven nodes and three
+
+Seven nodes relay nothing, so their extra cost was never relays. They had twice the shards, and each got too few packets for the 4 ms beat that three had. That beat now begins at 1,000 packets a second, and not 2,500. [Chores ride](lateness.md#chores) too.
+
+A commit also needs only one follower. So a shard that makes over 80 commits a second sends each entry at once only to its quicker one, and gives the other all of 100 ms in one message.
+A commit that takes twice its usual time goes to both, and so do the next. On cores that were full, nearly all did, so there it saved nothing.

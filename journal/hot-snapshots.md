@@ -41,7 +41,8 @@ The model `borrow` (1,125 states) grants after a deletion if a pin joins a quest
 |---|---|
 | The host | Not built. One grant would make a hold on each shard. |
 | A standing order on the snapshot's shard: tokens that it has not decided hash over the shards | Not built. It would spread older programs too. But each question must list its tokens, `CancelPins` must ask every borrower, and a dead shard would hold up its share for the whole outage. |
-| **The scheduler, by how often it signs** | Built, in all three SDKs. Schedulers that each sign under a hundred a second spread nothing, nor does one that brings its own tokens. |
+| The scheduler, by how often it signs | Built first. On sixty machines two shards took 6,000 and 4,700 pins a second of many templates, from so many schedulers that none would have reached a hundred. |
+| **The scheduler, which also asks the snapshot's shard** | Built, in all three SDKs. It asks once in 5 s about each snapshot that it grants twice within a second or two. One that brings its own tokens spreads nothing. |
 
 A host with no grant goes by the reply's `hot`, for about a minute. So the snapshot's own shard keeps about a thousand pins a second, and needs no signal that the crowd has gone.
 

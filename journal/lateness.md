@@ -57,6 +57,14 @@ Half of a thin shard's commits began with background work. Housekeeping now wait
 Other chores cannot always wait, since a deep chain takes two commits for each of sixty layers. So a shard has credit for 256 of their commits, and a decision that writes a kilobyte never waits.
 The benchmark's endless mark of a tiny catalog makes fewer passes for it, which is a quarter of the commits that were saved.
 
+## An outage of the store
+
+Each new call still got a commit of its own, and then waited for the bucket. Once the lease has lapsed, all decisions now ride like chores.
+With three nodes on two cores, 150 lives and 250 pins a second, and the store frozen for 14 s, that took the commits from about 400 a second to 44, and the nodes from 1.2 cores to 0.6 or 0.7. They use 1.6 without an outage.
+From the tenth second on, when calls are refused and retried, they took 1.0. Each figure is one run on a busy machine. The backlog of 5,000 was gone within 4 s, as before.
+
+My first sign was the shard's `Stalled`. That stays false while it is a read or an increment that hangs.
+
 ## What was left alone
 
 Raft's heartbeats were 92 frames a second for each node, and gossip 17 reports. Both follow a node's own shards or a fixed rate, and not the size of the cluster.

@@ -2,7 +2,6 @@ package route
 
 import (
 	"context"
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -129,7 +128,10 @@ func (r *Router) TokenToGrant(ctx context.Context, snapshot string) ids.Token {
 	if tokens >= manyTokens {
 		among = len(open)
 	}
-	first := int(crc32.ChecksumIEEE([]byte(snapshot)) % uint32(len(open)))
+	first := 0
+	for _, b := range []byte(snapshot) { // as in the other SDKs
+		first += int(b)
+	}
 	return ids.NewToken().For(ids.Shard(open[(first+rand.N(among))%len(open)]))
 }
 
