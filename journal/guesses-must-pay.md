@@ -50,7 +50,9 @@ These are rounds in which three hosts on four cores also save new sandboxes. The
 | A miss earns 512 KiB while only the cores are busy | 1,127 |
 | **It earns 1 MiB, and a refused guess is tried again** | 894, 883 |
 
-Of those last, 260 are reads that wait, and the rest are guesses that 0.3 made in larger pieces. The price is bytes: with busy cores and no peers, two hosts of eight forks fetched three times their need.
+Of those last, 260 are reads that wait, and the rest are guesses that 0.3 made in larger pieces. On a quiet machine, with all on four cores and the rounds overlapping, the first round took 13.2, 15.3 and 15.5 s, against 0.3's 15.8, 16.2 and 22.4. Reading the working sets took 5.9 to 7.6 s of that in both.
+
+The price is bytes: with busy cores and no peers, two hosts of eight forks fetched three times their need.
 
 `rollout local` also let the agents, which run at nice -10, starve the store, so that the link seemed full. It now runs stores and nodes at -15.
 
@@ -87,4 +89,6 @@ The owner is the layer and not the snapshot, because forty forks with heads of t
 An open asked for the hidden files of all 60 layers, and now asks for those of the top eight. Describing the chain searched every layer's extents for every hole. With a cursor for each layer, `BenchmarkOpeningADeepChain` takes 14 ms in place of 23.
 A cold open of 60 layers now makes 70 requests in place of 122. Through a slow proxy, it took 155 to 224 ms in place of 277 to 348 (five runs each, in turn).
 
-Each hole still went down through every layer by a call. It now passes in a loop over those whose next extent is known to lie beyond it, and the benchmark takes 6 and 7 ms in place of 18 and 28. That work also runs while the volume's records are written. `benchvm deep` measures the whole open.
+Each hole still went down through every layer by a call. It now passes in a loop over those whose next extent is known to lie beyond it, and the benchmark takes 6 and 7 ms in place of 18 and 28. That work also runs while the volume's records are written.
+
+`benchvm deep` measures the whole open: 80, 89 and 95 ms in three runs on a quiet machine, with 70 GETs, against an aim of 55. In a trace of 65 ms, the pin took 8, the indexes 50, and the rest 8. Those 50 are the store's 20 and the CPU for 70 new connections, most of it in the store and its proxy. Only fewer requests would cut that, as with one object that has the indexes of a whole chain.

@@ -54,7 +54,11 @@ func (job Job) do(attached func()) error {
 		if err == nil && mapped < job.Size && stops == maxStops {
 			err = errNotMapped
 		}
+		if errors.Is(err, errBroken) {
+			return err // our exit kills the process
+		}
 		if err != nil || mapped >= job.Size {
+			thread.Detach()
 			return err
 		}
 		if err := thread.Step(); err != nil {
@@ -81,7 +85,7 @@ func (job Job) inspect(thread *tracee.Thread) (length int64, err error) {
 	}
 	err = job.mapRuns(puppet, call)
 	if errors.Is(err, errBroken) {
-		return 0, err // our exit kills the process
+		return 0, err
 	}
 	return int64(call.Rsi), errors.Join(err, puppet.letGo())
 }

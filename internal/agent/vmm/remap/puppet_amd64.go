@@ -33,7 +33,7 @@ func takeOver(thread *tracee.Thread, own unix.PtraceRegs) (p *puppet, err error)
 	return p, err
 }
 
-// letGo puts everything back. If it fails, our exit kills the process.
+// letGo puts everything back.
 func (p *puppet) letGo() error {
 	_, err := p.Block(p.blocked)
 	if err == nil {
@@ -42,7 +42,10 @@ func (p *puppet) letGo() error {
 	if err == nil {
 		err = p.DieWithUs(false)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%w: %v", errBroken, err)
+	}
+	return nil
 }
 
 // call makes a system call. Its error is a unix.Errno only if the kernel has refused that.
