@@ -74,6 +74,20 @@ A lone guest answers as before, in 0.24 to 0.33 s against 0.21 to 0.31 (five run
 **What stands between this and 1.5 times local files.** In a profile of the crowd's core, with that gathering, QEMU had 27%, and `tidemark` 42%. Of those 42, decoding was 3, fetching and caching 12, and starting the launcher twice for each VM 6 or more.
 So the next steps are a small launcher, a VMM that starts during the open, and fetching into buffers that are used again.
 
+The last of those was done, and gained nothing here. Three guests on one core answered in 1.07 to 1.28 s against 0.34 to 0.53 on local files (`benchvm crowd`, five rounds), which is **still 3.2 times.** A trace gave this CPU for each guest until its answer. The aim allows 60 ms beside QEMU.
+
+| | ms | What would cut it |
+|---|--:|---|
+| QEMU on local files | 115 | |
+| The launcher and the opener | 40 | A small program, or an agent that starts QEMU with no launcher |
+| The open | 15 | |
+| Fetching the first 6 MiB, which are scattered over the layers | 42 | Storing them together |
+| Decoding and pushing them | 42 | The same |
+| Fetching the next 18 MiB | 48 | A first stage that has all that the wake needs |
+| Faults, and starting to track QEMU | About 65 | |
+
+No one of these is more than a quarter of the excess, which is why each trial above gained so little alone. They must be made together.
+
 ## Relatives
 
 Sixteen relatives that arrive together each decoded the same chunks. While two or more working sets are being loaded from a layer, one of them now decodes a chunk, and the others copy it from the cache in memory.
