@@ -39,12 +39,18 @@ A process of its own outlives the server, and needs neither. It is our own progr
 | **With a base** | 48 | 76 | 2.6 | 0.67 | 5.9 |
 
 The 48 leaves out the pages of the base that were pushed and that no guest mapped, which is at most one guest's 84. Each guest mapped 386 to 524 runs, which had over 99% of its memory, and that took 47 to 95 ms of its start.
-In a local move of sixteen stand-ins to two hosts, the agents took 3.1 s of CPU in place of 5.0.
+The twenty-five files of the problem take 64 MiB in place of 1,600, in a program that sets `TIDEMARK_SHARE_MEMORY`. [On 34 hosts](runs/rollout-with-peers.md#after-those-changes), the last of 544 moves took 12.1 s in place of 31.6.
 
 Real Firecracker 1.16.2, attached and not, and QEMU 7.2 ran three generations of relatives under KVM, with the server killed in each. Every guest verified all its pages.
 
 **The kernel's merging** was [tried](../lab/alternatives/ksm/main.go) on eight private mappings of equal files of 16 MiB, under Linux 6.1 with its default pace. While they had only been read, it saved nothing in 30 s. Once every page had been written, it saved 112 of the 128 MiB, after 18 s.
 So it does not help here, and at that pace the 1,600 MiB would take four minutes. It can still merge what guests have written alike, which a base cannot.
+
+## What went wrong on the way
+
+- The agent starts to track a QEMU as soon as it sees the mapping, and tries that once. `tidemark-remap` was still attached then, so the working set would not have been exact. It now waits.
+- A thread that mapped a second VM's memory at once still had its first offer, and shared one file in five.
+- Each look at a VMM's page tables read all its areas first. The address is now kept.
 
 ## What went with it
 

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
 )
 
 // relativeOf returns a snapshot that differs from another in some scattered pages of noise and of zeros, and its memory.
@@ -152,6 +154,38 @@ func TestTheForksOfACaptureShareNoPageThatItHasWrittenOrZeroed(t *testing.T) {
 	child := h.startDrivenQEMU("child", "cache=writeback")
 	w.wantBase(child.cmd.Process.Pid, qemuMemory)
 	w.wantBytes("the fork's memory", child.memory()[freeAt:], parent.memory()[freeAt:])
+}
+
+func TestAVMMThatIsBeingRemappedOutlivesTheServer(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startTrackingHost()
+	memory := noise(qemuMemory)
+	clear(memory[:busyBytes])
+	template := w.push(files{"memory": memory, "disk": noise(mib)})
+	h.open("editor", template)
+	for offset := freeAt; offset < qemuMemory; offset += 4 * page { // many runs take long
+		w.writeAt(h.Path("editor", "memory.diff"), memory, noise(page), offset)
+	}
+	h.open("vm", h.volume("checkpoint", "editor", "--as-is"))
+	cmd, dir := h.qemuCommand("vm")
+	w.check(cmd.Start())
+	defer (&qemu{cmd: cmd}).kill()
+	var areas []byte
+	for !bytes.Contains(areas, []byte(".tidemark.base-")) {
+		areas, _ = os.ReadFile(fmt.Sprintf("/proc/%d/maps", cmd.Process.Pid)) // it may be starting another program
+		w.check(w.ctx.Err())
+	}
+	h.KillServer()
+	q := &qemu{w: w, cmd: cmd}
+	w.eventually("QEMU's monitor answers", func() bool {
+		q.Monitor, _ = qmp.Dial(w.ctx, dir+"/test")
+		return q.Monitor != nil
+	})
+	defer q.Close()
+	q.awaitRunning()
+	w.wantBase(cmd.Process.Pid, qemuMemory*7/8)
+	w.check(q.Run("pmemsave", qmp.Arguments{"val": freeAt, "size": qemuMemory - freeAt, "filename": dir + "/seen"}, nil))
+	w.wantFile(dir+"/seen", memory[freeAt:])
 }
 
 func TestNoSharedMemoryLeavesAVMMAlone(t *testing.T) {

@@ -52,3 +52,49 @@ The parent's host has all of it for the fork, so the stores had little to send.
 Now a chain that is fetched in a crowd counts as strained, and a host stays busy until half of its cores are idle. A fault that continues a run pushes half as much again, and not its whole region.
 On four local hosts of twelve forks that took a fork's memory from 238 to 202 MiB, and what hosts fetch from 2.1 to 1.8 times their need. There a quarter of all bytes are relayed for others. A tree now has 32 children to a host, so that fewer hosts relay.
 The other changes were made together, and their gains were lost in this machine's noise.
+
+## After those changes
+
+These are two runs of c6a710a0, on 34 other machines of the same kind. The second ran on the same hosts, with another seed and one step in place of three. All 548 GiB that were read were right.
+
+| | Half of the hosts, s | 90% | The last | The aim | The limit | Hosts' time: computing, waiting, stolen | The last host's stolen time |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Fork, and read | 9.5; 8.5 | 14.4; 12.3 | **16.1; 13.5** | 7 | 2.1; 1.7 | 68%, 22%, 10% | 38%; 15% |
+| The first step | 2.1; 4.7 | 4.2; 6.6 | 5.4; 8.5 | | 1.7 | 55%, 37%, 8% | 21%; 31% |
+| Move, and read | 8.3; 7.9 | 11.8; 9.8 | **12.1; 13.5** | 13 | 1.7; 1.8 | 69%, 24%, 7% | 22%; 39% |
+| Delete | 0.4; 0.3 | 0.4; 0.5 | 0.6; 0.6 | | 0.2 | | |
+
+The shares of the hosts' time are the first run's. In the second, the step began 20 s after the fork, which is when the fills do.
+
+| | Fork | Move | The aim |
+|---|--:|--:|--:|
+| Sent by the stores, against the distinct bytes | 0.4; 0.3 | 1.9; 1.6 | 2 |
+| Fetched by a host until it was done, against its need | 1.7; 1.7 | 2.0; 1.9 | 1.5 |
+| An agent's CPU until then, s | 17.4; 14.6 | 14.8; 14.0 | |
+| MiB of a guest's memory in the page cache | 509; 504 | 467; 484, mostly shared | |
+
+**Sharing memory took the move's CPU from 39 s to 15.** A move now costs what a fork does.
+
+**The fork's CPU did not fall,** although its hosts fetched a quarter less and pushed a quarter less. That was a wrong guess: I had expected 10 s. These machines differ by up to twice in speed, and the two sets were not the same, but the guests' own CPU was equal in both.
+
+| Of two agents' 30 s in the fork | % |
+|---|--:|
+| Decoding | 12 |
+| Writing the cache and the decoded chunks of disks | 11 |
+| Pushing pages | 11 |
+| Answering peers | 8 |
+| Fetching from peers | 7 |
+| Copying | 7 |
+| Go's scheduler | 7 |
+| Allocating | 6 |
+| Reading the cache | 6 |
+
+**What stands between the fork and 7 s.** The median host needs 20 s of CPU on four cores and waits for a fifth of its time, and the last one has a third of its cores stolen. So the agent would have to spend about 5 s, and no one cause is over an eighth of it. These are the next steps:
+
+- Decoding rose while the bytes fell. A push ahead of a fault ends within a chunk, which is then decoded again. And sixteen forks that read one range of their disk together each decode it.
+- A stored byte is written to the cache and read back before it is decoded. A working set's could be decoded from the request's buffer.
+- The smaller pushes make more requests, and each has its own HTTP request, timers and goroutines, and often a handshake. One connection to each peer, with requests that name several ranges, would spare those.
+- A slow host serves as much as a quick one.
+- The stand-in's learnt set has the kernel's neighbours, and at most 128 of the 162 MiB that all its forks read. A real VMM's is exact.
+
+125 hosts were not run, nor was a tenth of the real hosts killed. With ten hosts on one machine, the fork took 5.0 s, and 4.1 s with one cut off (one run each).

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/procfs"
@@ -50,6 +51,9 @@ func (fs *FS) BaseInodes(image *volume.Image) (inodes []uint64) {
 	return inodes
 }
 
+// offerPatience is how long a VMM's request waits for an earlier offer to end, or for a chain that a new server must open.
+const offerPatience = time.Second
+
 // An offer lets one thread open a base, for one image.
 type offer struct {
 	image *image
@@ -70,16 +74,21 @@ func (fs *FS) AwaitRemap(ctx context.Context, thread int) {
 // offerBase has a VMM that is about to map an image take the pages that relatives have too from a base. The thread is
 // waiting for a request about the image. If anything fails, its VM only takes more memory.
 func (fs *FS) offerBase(i *image, thread uint32) {
-	_, isOffered := fs.offers.Load(thread)
-	if !fs.o.ShareMemory || isOffered || thread == 0 || !fs.o.Families.HasRelatives(i.content) {
+	if !fs.o.ShareMemory || thread == 0 || !fs.o.Families.HasRelatives(i.content) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), offerPatience)
+	defer cancel()
+	if earlier, isOffered := fs.offers.Load(thread); isOffered && earlier.(offer).image != i {
+		fs.AwaitRemap(ctx, int(thread)) // it has just mapped another VM's memory
+	}
+	if _, isOffered := fs.offers.Load(thread); isOffered {
 		return
 	}
 	pid := processOf(thread)
 	if !mapsLikeAVMM(pid) || fs.ImagesMappedIn(pid)[i.content] {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), readRetryInterval)
-	defer cancel()
 	plan := fs.o.Families.Choose(ctx, i.content)
 	if plan == nil {
 		return
