@@ -131,16 +131,25 @@ func TestAFirecrackerIsSavedAlthoughTheServerDiesWhileAProcessorStalls(t *testin
 	pid, err := vmm.Listener(w.ctx, f.where.Socket)
 	w.check(err)
 	during := h.beginCommand("checkpoint", "vm", "--firecracker", f.where.Socket)
-	stopped, stalled := regexp.MustCompile(`(?m)^State:\tt`), regexp.MustCompile(`(?m)^SigPnd:\t0*[1-9a-f]`)
-	w.eventually("the main thread is held for a stalled processor", func() bool {
+	stalled, traced := regexp.MustCompile(`(?s)^Name:\tfc_vcpu.*\nSigPnd:\t0*[1-9a-f]`), regexp.MustCompile(`TracerPid:\t[1-9]\d*`)
+	look := func() (tracer string, isStalled bool) {
 		main, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
-		return stopped.Match(main) && slices.ContainsFunc(threads, func(path string) bool {
+		return string(traced.Find(main)), slices.ContainsFunc(threads, func(path string) bool {
 			status, _ := os.ReadFile(path)
 			return stalled.Match(status)
 		})
+	}
+	var holder string
+	w.eventually("the main thread is held for a stalled processor", func() (isStalled bool) {
+		holder, isStalled = look()
+		return holder != "" && isStalled
 	})
 	h.KillServer()
+	// Past its deadline, the thread would give up in the moment that it runs. The stand-in does not remember that.
+	if tracer, isStalled := look(); isStalled && tracer != holder {
+		t.Errorf("the main thread was let go: it had %q, and has %q", holder, tracer)
+	}
 	w.check(during.await())
 	w.wantMemoryOfItsState(h.volume("checkpoint", "vm", "--firecracker", f.where.Socket))
 	if !f.isRunning() {
