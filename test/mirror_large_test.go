@@ -99,13 +99,13 @@ func randomLayer(size int) client.Source {
 	return client.Bytes("disk", data)
 }
 
-// A steadyLoad has chains that each keep their last snapshot. Some are far busier than the rest.
+// A steadyLoad has sandboxes that each keep their last checkpoint. Some are far busier than the rest.
 type steadyLoad struct {
 	*world
 	chains [2000]struct {
 		sync.Mutex
-		last  *api.Snapshot
-		depth int
+		writer client.SandboxWriter
+		head   string
 	}
 	stored atomic.Int64
 }
@@ -117,24 +117,37 @@ func (l *steadyLoad) checkpoint() error {
 	}
 	chain := &l.chains[n]
 	defer chain.Unlock()
-	parent, size := chain.last.GetHead(), 4096<<mathrand.N(7)
-	if chain.depth++; chain.depth%10 == 0 {
-		parent = ""
+	if chain.writer.Sequence%10 == 9 { // This stands for a merge.
+		chain.head = ""
 	}
-	draft, err := l.host.AddLayers(l.ctx, parent, randomLayer(size))
-	if err != nil {
-		return err
+	size := 4096 << mathrand.N(7)
+	snapshot, err := saveCheckpoint(l.ctx, l.host, &chain.writer, chain.head, randomLayer(size))
+	if err == nil {
+		chain.head = snapshot.Head
+		l.stored.Add(int64(size))
 	}
-	snapshot, err := draft.Publish(l.ctx, fmt.Sprint("team-", n%20), nil)
-	if err = cmp.Or(err, draft.Release(l.ctx)); err != nil {
-		return err
-	}
-	l.stored.Add(int64(size))
-	if chain.last != nil {
-		err = l.sdk.DeleteSnapshot(l.ctx, chain.last.Id)
-	}
-	chain.last = snapshot
 	return err
+}
+
+func (l *steadyLoad) open() {
+	const teams = 20
+	template := l.publish("", 1)
+	var opening errgroup.Group
+	opening.SetLimit(64)
+	for n := range l.chains {
+		opening.Go(func() (err error) {
+			namespace := fmt.Sprint("team-", n%teams)
+			if n < teams {
+				err = l.sdk.SetRetention(l.ctx, namespace, &api.RetentionRule{KeepLast: 1})
+			}
+			if err == nil {
+				l.chains[n].head = template.Head
+				l.chains[n].writer, err = l.openNewSandbox(fmt.Sprint(namespace, "/box-", n), template)
+			}
+			return err
+		})
+	}
+	l.check(opening.Wait())
 }
 
 func (l *steadyLoad) phase() *latency.Recorder {
@@ -145,9 +158,10 @@ func (l *steadyLoad) phase() *latency.Recorder {
 }
 
 func TestMeasureAMirrorUnderLoad(t *testing.T) {
-	w := startFirstSite(t, local.Options{Nodes: 3, Shards: 4})
+	w := startFirstSite(t, local.Options{Nodes: 3, Shards: 4, Front: farStore(t, 20*time.Millisecond).Front})
 	link := &farLink{}
 	m, load := withFarMirror(w, link, 1), &steadyLoad{world: w}
+	load.open()
 	showAlone := func() {
 		times := load.phase().Times
 		t.Logf("with no mirror: a checkpoint takes %.1f ms, and %.1f ms at p99", times.Millis(0.5), times.Millis(0.99))

@@ -2,11 +2,15 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -18,6 +22,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 // A checkedSnapshot is a snapshot, as its client has seen it.
@@ -117,11 +122,84 @@ func (s *checkedSnapshot) restores(w *world) error {
 	return hold.Release(w.ctx)
 }
 
+// A checkedSandbox has what its writer has sent, and when each checkpoint was acknowledged.
+type checkedSandbox struct {
+	name         string
+	sent         [][]byte
+	acknowledged []time.Time
+}
+
+func (b *checkedSandbox) run(ctx context.Context, host *client.Host, writer client.SandboxWriter) {
+	for parent := ""; ; time.Sleep(rand.N(20 * time.Millisecond)) {
+		data := fmt.Append(nil, b.name, rand.Uint64())
+		b.sent = append(b.sent, data)
+		if len(b.sent)%10 == 0 {
+			parent = ""
+		}
+		snapshot, err := saveCheckpoint(ctx, host, &writer, parent, client.Bytes("disk", data))
+		if err != nil {
+			return
+		}
+		parent, b.acknowledged = snapshot.Head, append(b.acknowledged, time.Now())
+	}
+}
+
+func saveCheckpoint(ctx context.Context, host *client.Host, writer *client.SandboxWriter, parent string, layer client.Source) (*api.Snapshot, error) {
+	namespace, _, _ := strings.Cut(writer.Name, "/")
+	draft, err := host.Beside(writer.ID).AddLayersIn(ctx, namespace, parent, layer)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := draft.PublishWith(ctx, client.PublishOptions{Namespace: namespace, Checkpoint: writer.NextCheckpoint()})
+	if err == nil {
+		writer.Sequence = snapshot.Sequence
+	}
+	return snapshot, cmp.Or(err, draft.Release(ctx))
+}
+
+// openNewSandbox returns the writer of a sandbox that starts from a template.
+func (w *world) openNewSandbox(name string, template saved) (client.SandboxWriter, error) {
+	hold, err := w.host.OpenNewSandbox(w.ctx, name, client.SandboxOptions{Source: template.Id})
+	if err != nil {
+		return client.SandboxWriter{}, err
+	}
+	return *hold.Writer(), hold.Release(w.ctx)
+}
+
+// wantResumed takes the sandbox over, which must have every checkpoint that was acknowledged before a time.
+func (b *checkedSandbox) wantResumed(w *world, at time.Time) {
+	w.Helper()
+	owed, _ := slices.BinarySearchFunc(b.acknowledged, at, time.Time.Compare)
+	box, err := w.sdk.Sandbox(w.ctx, b.name)
+	w.check(err)
+	if owed == 0 || box.Sequence < uint64(owed) {
+		w.Fatalf("%s is at checkpoint %d, and %d were acknowledged before %v", b.name, box.Sequence, owed, at)
+	}
+	hold, err := w.host.OpenSandbox(w.ctx, b.name, box.Generation)
+	w.check(err)
+	head, err := hold.Read(w.ctx, len(hold.Chain())-1)
+	w.check(errors.Join(err, readAll(w.ctx, hold), hold.Release(w.ctx)))
+	w.expect(bytes.Equal(head, b.sent[box.Sequence-1]), "another head of "+b.name)
+}
+
+// farStore returns a proxy that delays each request.
+func farStore(t *testing.T, delay time.Duration) *storetap.Tap {
+	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+		time.Sleep(delay)
+		store.ServeHTTP(reply, req)
+	}}
+	t.Cleanup(tap.Close)
+	return tap
+}
+
 // The first site and its bucket are destroyed under load, at a random moment. Before that, the mirror's processes are
 // killed and frozen, a node is killed, logs get new bases, and the mirror reclaims storage all the time.
 func TestAMirrorOutlivesTheFirstSite(t *testing.T) {
 	t.Parallel()
-	w := startFirstSite(t, local.Options{Nodes: 3, Shards: 3, Stores: 2, Configure: func(_ int, c *config.Node) { c.Log.BaseEvery = 3 * time.Second }})
+	w := startFirstSite(t, local.Options{
+		Nodes: 3, Shards: 3, Stores: 2, Front: farStore(t, 15*time.Millisecond).Front, // Checkpoints then have intents.
+		Configure: func(_ int, c *config.Node) { c.Log.BaseEvery = 3 * time.Second },
+	})
 	m := withMirror(w, local.Options{Nodes: 3}, time.Second)
 	// Its last requests are never answered, so it has a client that need not close cleanly.
 	sdk, err := client.New(client.Config{Nodes: w.cluster.File().URLs()})
@@ -132,6 +210,14 @@ func TestAMirrorOutlivesTheFirstSite(t *testing.T) {
 	defer stopLoad()
 	for writer := range 4 {
 		writers.Go(func() { load.run(loading, writer) })
+	}
+	template := w.publish("", 1)
+	boxes := []*checkedSandbox{{name: "boxes/a"}, {name: "boxes/b"}}
+	w.check(w.sdk.SetRetention(w.ctx, "boxes", &api.RetentionRule{KeepLast: 1}))
+	for _, box := range boxes {
+		writer, err := w.openNewSandbox(box.name, template)
+		w.check(err)
+		writers.Go(func() { box.run(loading, load.host, writer) })
 	}
 	processes := []*mirrorProcess{m.startMirror(), m.startMirror()}
 	m.awaitWhole()
@@ -189,5 +275,8 @@ func TestAMirrorOutlivesTheFirstSite(t *testing.T) {
 	w.check(checks.Wait())
 	t.Logf("%d snapshots were saved, and %d were owed", len(load.snapshots), owed)
 	w.expect(owed > 10, "some snapshots to be owed")
+	for _, box := range boxes {
+		box.wantResumed(second, at)
+	}
 	second.restore(second.publish("", 1))
 }
