@@ -1,8 +1,11 @@
 package test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/mirror"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
@@ -245,6 +249,51 @@ func TestAMirrorFollowsASalvage(t *testing.T) {
 	for _, s := range []saved{revived, kept, fresh} {
 		second.restore(s)
 	}
+}
+
+// Rows with no objects spread a few layers over many parts of a base, and then over many pages of the log.
+// Each round takes only two layers, and its process is ended after a few rounds.
+func TestAMirrorCatchesUpOverManyRounds(t *testing.T) {
+	t.Parallel()
+	w := startFirstSite(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.Testing.Filler = true }})
+	m := withMirror(w, local.Options{Nodes: 1}, time.Second)
+	filler := slices.Repeat([]*api.Filler{{Size: 1, Sha256: make([]byte, 32), Publish: true}}, 5000)
+	var kept, deleted []saved
+	grow := func(steps int) {
+		for range steps {
+			kept, deleted = append(kept, w.publish("", 2)), append(deleted, w.publish("", 1))
+			for range 4 {
+				w.check(failure(w.sdk.Raw().LoadFiller(w.ctx, &api.LoadFillerRequest{Token: token(), Layers: filler})))
+			}
+		}
+	}
+	var sawCatchingUp bool
+	runUntil := func(done func() bool) {
+		ctx, cancel := context.WithCancel(w.ctx)
+		ended := make(chan error)
+		process := &mirror.Process{Config: m.settings, Cluster: w.sdk.Raw(), Log: slog.New(slog.DiscardHandler), RoundLayers: 2}
+		go func() { ended <- process.Run(ctx) }()
+		eventually(w, "the mirror has got on", func() bool {
+			sawCatchingUp = sawCatchingUp || strings.Contains(m.mirrorStatus().Problem, "catching up")
+			return done()
+		})
+		cancel()
+		w.check(<-ended)
+	}
+	grow(6)
+	runUntil(func() bool { return m.isMirrored(kept[0].layers[0]) })
+	w.delete(deleted...)
+	w.waitUntilGone(deleted[len(deleted)-1].layers...) // The base still names it.
+	grow(8)
+	w.delete(deleted[6:]...)
+	now := time.Now().UnixMilli()
+	runUntil(func() bool {
+		isLeft := func(s saved) bool { return m.isMirrored(s.layers[0]) }
+		return m.mirrorStatus().WholeUnixMs > now && !slices.ContainsFunc(deleted, isLeft)
+	})
+	w.expect(sawCatchingUp, "a mirror that was never behind")
+	m.wantMirrored(kept...)
+	w.wantText(m.onSecondSite(0, "drill"), fmt.Sprintf(" %d layers", 2*len(kept)))
 }
 
 func TestAMirrorRefusesMistakes(t *testing.T) {

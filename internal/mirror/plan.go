@@ -19,8 +19,8 @@ import (
 const (
 	shardsAtOnce  = 16
 	objectsAtOnce = 32
-	// mostLayers is about how many new layers a round takes. It bounds the memory.
-	mostLayers = 500_000
+	// defaultRoundLayers take about 100 MB.
+	defaultRoundLayers = 500_000
 	// A job has up to jobLayers layers or jobBytes bytes, unless a round would then have more than twice mostJobs.
 	jobLayers, jobBytes, mostJobs = 256, 256 << 20, 500
 )
@@ -36,11 +36,12 @@ func (p *Process) planRound(ctx context.Context, r record) error {
 	if err != nil {
 		return err
 	}
+	room := cmp.Or(p.RoundLayers, defaultRoundLayers) / len(times)
 	followers := make([]*follower, len(times))
 	group, following := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
 	for id := range followers {
-		f := &follower{Process: p, shard: ids.Shard(id), before: times[id], room: mostLayers / len(times), hasDeleted: r.Ripe > 0}
+		f := &follower{Process: p, shard: ids.Shard(id), before: times[id], room: room, hasDeleted: r.Ripe > 0}
 		if id < len(last.Chains) {
 			f.chain = last.Chains[id]
 		}

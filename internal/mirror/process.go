@@ -40,6 +40,8 @@ type Process struct {
 	Config  config.Mirror
 	Cluster Cluster
 	Log     *slog.Logger
+	// RoundLayers is about how many new layers a round takes at most, which bounds the memory. Zero is the default.
+	RoundLayers int
 
 	copier
 	crew *crew
