@@ -62,6 +62,8 @@ A drain evicts the VMs' pods and not the agent's, so the agent gets no signal of
 If the VMM is its container's first process, the suspension's kill ends the hook too. The call was then cancelled between the kill and the close, which would have left the sandbox taken. So the close now outlives its caller.
 That was found by reading, and no test has a VMM in a pod.
 
+The test's first hook failed. Its volume had a memory file, changed disks and no VMM, which a suspension refuses. Kubernetes showed only `PreStopHook failed`, so that cause is inferred: with no memory file, the test passed.
+
 ## Hosts that leave
 
 An agent that stops with no volumes returns its ticket, lists its holds, and if there are none sends a last heartbeat. Shard 0 then stops watching it. The heartbeat's number keeps a late one from undoing the next agent's.

@@ -115,3 +115,14 @@ A 403 counts as versioning, because that is what Amazon answers a role that may 
 The probes of conditions wait out a 429 for the same reason.
 
 With versions in its replies, one write a second to a key and 100 ms for a request, the imitation passed `doctor`, and three nodes were founded on it in 30 s. Four sandboxes' checkpoints took 0.6 s at the median, and 2.2 s at worst.
+
+The log's increments have since made that limit matter little. Six sandboxes took checkpoints for 30 s on three nodes, on a busy machine. Each row is one run.
+
+| The imitation | A checkpoint's median | Its p99 | Writes of the log refused |
+|---|--:|--:|--:|
+| Amazon's latency | 121 ms | 399 ms | 0 of 318 |
+| The same, with one write a second to a key | 122 ms | 210 ms | 3 of 343 |
+| R2's latency of 200 ms, with that limit | 598 ms | 1,125 ms | 8 of 219 |
+| The same again | 579 ms | 992 ms | 5 of 211 |
+
+After the third run, `status` reported a problem, whose text was not recorded. It may have counted those refusals as throttling. After the fourth it reported none.
