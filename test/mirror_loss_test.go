@@ -71,6 +71,17 @@ func (c *checkedLoad) note(at *time.Time) {
 	*at = time.Now()
 }
 
+func (c *checkedLoad) countLive() (live int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.snapshots {
+		if s.deleting.IsZero() {
+			live++
+		}
+	}
+	return live
+}
+
 // anyLive returns a recent snapshot to fork, or an empty one for a root.
 func (c *checkedLoad) anyLive() *checkedSnapshot {
 	c.mu.Lock()
@@ -237,6 +248,7 @@ func TestAMirrorOutlivesTheFirstSite(t *testing.T) {
 			processes[victim] = m.startMirror()
 		}
 	}
+	eventually(w, "enough snapshots are there to be owed", func() bool { return load.countLive() >= 20 })
 	shown := m.awaitWhole()
 	time.Sleep(rand.N(time.Second))
 	m.destroyFirstSite()

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -58,6 +59,8 @@ func TestAMirrorIsPromotedAndMirroredBack(t *testing.T) {
 	kept := w.publishOnEveryShard()
 	m.awaitWhole()
 	w.wantText(w.cli(0, "status"), "MIRROR", m.settings.To[0].Place())
+	_, metrics := w.ask(w.issue(certs.Order{Role: certs.Admin, Name: "prometheus"}).http, "GET", w.cluster.Nodes()[0].URL+"/metrics", "")
+	w.wantText(metrics, `tidemark_mirror_lag_seconds{mirror="http`, "tidemark_mirror_whole_timestamp_seconds{")
 	w.wantText(m.onSecondSite(0, "drill", "--read"), "the mirror is whole as of")
 	w.wantText(w.cli(1, "serve", "--config", m.second.Nodes()[0].Config), "tidemark mirror promote")
 	w.wantText(w.cli(2, "salvage", "--config", m.second.Nodes()[0].Config, "--yes"), "tidemark mirror promote")
@@ -251,20 +254,39 @@ func TestAMirrorFollowsASalvage(t *testing.T) {
 	}
 }
 
-// Rows with no objects spread a few layers over many parts of a base, and then over many pages of the log.
-// Each round takes only two layers, and its process is ended after a few rounds.
+// Padding spreads a few layers over two parts of a base, and then over two pages of the log.
+// Each round takes only two layers, and the first process is ended before it has a whole time.
 func TestAMirrorCatchesUpOverManyRounds(t *testing.T) {
 	t.Parallel()
 	w := startFirstSite(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.Testing.Filler = true }})
 	m := withMirror(w, local.Options{Nodes: 1}, time.Second)
-	filler := slices.Repeat([]*api.Filler{{Size: 1, Sha256: make([]byte, 32), Publish: true}}, 5000)
+	var filler []*api.Filler
+	for i := range uint32(10_000) {
+		filler = append(filler, &api.Filler{Size: 1, Sha256: make([]byte, 32), Back: min(i%50, 1), Publish: i%50 == 49})
+	}
+	padBase := func() {
+		for range 3 {
+			w.check(failure(w.sdk.Raw().LoadFiller(w.ctx, &api.LoadFillerRequest{Token: token(), Layers: filler})))
+		}
+	}
+	labels := map[string]string{}
+	for i := range 32 {
+		labels[fmt.Sprint("label", i)] = strings.Repeat("x", 1000)
+	}
 	var kept, deleted []saved
-	grow := func(steps int) {
-		for range steps {
+	padLog := func() {
+		var padding errgroup.Group
+		padding.SetLimit(16)
+		for range 160 {
+			req := &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: kept[0].Head, Namespace: "padding", Labels: labels}
+			padding.Go(func() error { return failure(w.sdk.Raw().Publish(w.ctx, req)) })
+		}
+		w.check(padding.Wait())
+	}
+	grow := func(pad func()) {
+		for range 4 {
 			kept, deleted = append(kept, w.publish("", 2)), append(deleted, w.publish("", 1))
-			for range 4 {
-				w.check(failure(w.sdk.Raw().LoadFiller(w.ctx, &api.LoadFillerRequest{Token: token(), Layers: filler})))
-			}
+			pad()
 		}
 	}
 	var sawCatchingUp bool
@@ -280,12 +302,12 @@ func TestAMirrorCatchesUpOverManyRounds(t *testing.T) {
 		cancel()
 		w.check(<-ended)
 	}
-	grow(6)
+	grow(padBase)
 	runUntil(func() bool { return m.isMirrored(kept[0].layers[0]) })
 	w.delete(deleted...)
 	w.waitUntilGone(deleted[len(deleted)-1].layers...) // The base still names it.
-	grow(8)
-	w.delete(deleted[6:]...)
+	grow(padLog)
+	w.delete(deleted[4:]...)
 	now := time.Now().UnixMilli()
 	runUntil(func() bool {
 		isLeft := func(s saved) bool { return m.isMirrored(s.layers[0]) }

@@ -80,7 +80,7 @@ func (p *Process) Run(ctx context.Context) error {
 	tasks.Go(func() { p.crew.run(ctx, p.notify) })
 	tasks.Go(func() { cancel(p.keepReclaiming(ctx)) })
 	for ctx.Err() == nil {
-		r, pause, err := p.step(ctx)
+		pause, err := p.step(ctx)
 		switch {
 		case errors.Is(err, ErrPromoted), errors.Is(err, ErrMismatch):
 			return err
@@ -88,6 +88,10 @@ func (p *Process) Run(ctx context.Context) error {
 			pause = lookEvery
 		case err != nil && ctx.Err() == nil:
 			p.crew.noteFailure()
+			r, _ := p.to.readRecord(ctx) // The step may have waited for nodes that are now a promoted cluster's.
+			if r.Promoted {
+				return ErrPromoted
+			}
 			p.report(ctx, r, err.Error())
 			clock.Sleep(ctx, retryEvery)
 		}
@@ -165,30 +169,29 @@ func (p *Process) found(ctx context.Context) (record, error) {
 }
 
 // step does what the record calls for, and returns how long to wait unless a job ends.
-func (p *Process) step(ctx context.Context) (_ record, pause time.Duration, _ error) {
+func (p *Process) step(ctx context.Context) (pause time.Duration, _ error) {
 	r, err := p.to.readRecord(ctx)
 	switch {
 	case err != nil:
-		return r, 0, err
+		return 0, err
 	case r.Promoted:
-		return r, 0, ErrPromoted
+		return 0, ErrPromoted
 	case r.Repository != p.to.repository:
-		return r, 0, fmt.Errorf("%w: the mirror is now of repository %s", ErrMismatch, r.Repository)
+		return 0, fmt.Errorf("%w: the mirror is now of repository %s", ErrMismatch, r.Repository)
 	case !r.Round.Finished:
-		pause, err = p.advance(ctx, r)
-		return r, pause, err
+		return p.advance(ctx, r)
 	}
 	p.work.stop()
 	p.work = nil
 	if !p.crew.owns(0) {
-		return r, lookEvery, nil
+		return lookEvery, nil
 	}
 	isBehind := p.finished.id == r.Round.ID && !p.finished.Arrived && r.Round.Jobs > 0
 	if left := p.Config.Every - time.Since(p.plannedAt); left > 0 && !isBehind {
-		return r, left, nil
+		return left, nil
 	}
 	p.plannedAt = time.Now()
-	return r, 0, p.planRound(ctx, r)
+	return 0, p.planRound(ctx, r)
 }
 
 // advance starts this process's jobs, and finishes the round once all are done.
