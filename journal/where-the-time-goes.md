@@ -176,3 +176,7 @@ At 80,000 the median node was half idle. Six nodes held the others up.
 1. [The four chairs](the-committees-chair.md#one-slow-chair), whose seals fell behind within a second of the step.
 2. The leaders of the two shards with the most popular templates. They answered 6,000 and 4,700 pins a second at 40,000, and fell behind at about 12,000.
 3. Lateness then made work for those same two. Once calls were 2 s late, `LookUpHold` rose from nothing to 8,000 a second, and `ConfirmLosses` to 1,800. Retries doubled the pins and quintupled the adds.
+
+## The question after those walls
+
+With hot snapshots spread and late chairs replaced, does the same cluster serve 80,000 a second, and what does the silent loss of a leader's machine cost at 40,000?
