@@ -180,3 +180,33 @@ At 80,000 the median node was half idle. Six nodes held the others up.
 ## The question after those walls
 
 With hot snapshots spread and late chairs replaced, does the same cluster serve 80,000 a second, and what does the silent loss of a leader's machine cost at 40,000?
+
+### Eighty thousand, for twenty seconds
+
+This was 2828b18a on a new cluster of the same shape, with 2 million layers. The steps followed one another, each measured once for 20 s. In the second, the leader of shard 5 was frozen for good, so the last two had 59 nodes.
+No answer was wrong. It cost 117 core-hours. [The report](runs/results/sixty-2828b18a.md) has the rest.
+
+| Offered, a second | 40,000 | 40,000, with the loss | 60,000 | 80,000 | The limit at 80,000 |
+|---|--:|--:|--:|--:|--:|
+| Served | All | All, with 4 misses | All | **97%** | |
+| An echo, p50 and p99, ms | 3, 20 | 3, 18 | 3, 31 | 5, 46 | |
+| A hold | 22, 92 | 22, 129 | 30, 210 | 48, over 5,000 | 10 |
+| A checkpoint | 200, 1,655 | 183, 389 | 208, 676 | 342, 2,277 | 69 |
+| A fork and its open | 96, 356 | 95, 514 | 122, 643 | 183, 4,981 | 35 |
+| Reclamation's p99, s | 36 | 52 | 66 | 49 | |
+| A node's cores that compute: half, 90%, the last | 1.9, 3.5, 4.1 | 1.9, 3.5, 4.4 | 2.2, 4.0, 4.6 | 2.4, 4.3, 4.8 | |
+| Stolen | 0.2, 0.9, 4.1 | 0.1, 1.0, 2.1 | 0.1, 0.7, 2.1 | 0.1, 0.9, 3.4 | |
+| Idle, on the median node | 5.4 | 5.4 | 5.3 | 4.9 | |
+| The nodes' µs in Tidemark for a reference | 1,923 | 1,939 | 1,497 | 1,269 | 70 |
+| Packets that they send for one | 13 | 13 | 12 | 11 | |
+| `GetTopology` calls for one | 0.02 | 0.02 | 0.02 | 0.04 | |
+
+**No rate was held,** since a hold's p99 never came under 50 ms, and an echo's p99 does not explain that. A hold at 40,000 takes eight echoes' time where its two hops and one commit need three. What else it waits for was not traced.
+
+- All of 80,000 was served for twenty seconds, with a hold's p99 of 216 and 328 ms. Then the machine of shard 9 lost two cores to its host, and that shard fell behind until the end.
+- **That shard is the wall.** It has the most popular templates, and even with their pins spread it answered 8,000 pins, 9,400 releases and 4,900 `LookUpSource` a second. The average shard grants 3,000 pins.
+- The loss cost the slowest pins 3 s.
+- A late chair was replaced within two seconds, where one had held everybody up for eight. One that is only two to five times slower than the others stays.
+- The forty nodes that lead nothing take about a core each, which is over a third of the CPU for a reference.
+
+This catalog is a thousandth of the target's, and the steps are a thirtieth of its ten minutes. These machines were also much quieter than those of 0.3's run, so the two runs are no pair.
