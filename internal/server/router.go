@@ -30,7 +30,6 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/tenancy/quota"
 	"github.com/tidemark/tidemark/internal/tenancy/retention"
-	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
 const (
@@ -96,13 +95,13 @@ type Router struct {
 	local          [ids.MaxShards]atomic.Pointer[Local]
 	inProgress     [ids.MaxShards][classes]atomic.Int64
 	awaitingLeader [classes]atomic.Int64
-	// For each shard, leaderless has the calls that wait for it to have a leader. relaying has the
-	// relayed calls that have been slow, and that are cancelled if the leader changes.
-	leaderless, relaying [ids.MaxShards]waitList
-	called               atomic.Bool   // a call has come in since Called last looked
-	listed               atomic.Int32  // shard 0 has listed at least this many
-	spreadHolders        atomic.Uint32 // other nodes know the holders up to this number
-	peers                sync.Map      // URL → *peer
+	// For each shard, leaderless has the calls that wait for it to have a leader.
+	leaderless    [ids.MaxShards]waitList
+	relaying      relays
+	called        atomic.Bool   // a call has come in since Called last looked
+	listed        atomic.Int32  // shard 0 has listed at least this many
+	spreadHolders atomic.Uint32 // other nodes know the holders up to this number
+	peers         sync.Map      // URL → *peer
 
 	loads   atomic.Pointer[heardLoads]
 	anchors atomic.Uint32 // how many shards resolve the names of sandboxes; 0 until that is known
@@ -117,7 +116,7 @@ type Router struct {
 
 // NewRouter returns a router with no local shard. The credential may be nil.
 func NewRouter(c config.Node, repository ids.Repository, e engine.Engine, own *certs.Credential) *Router {
-	return &Router{config: c, repository: repository, engine: e, client: newPeerClient(c.URL, own)}
+	return &Router{config: c, repository: repository, engine: e, client: newPeerClient(c.URL, own), relaying: relays{leaderOf: func(id ids.Shard) string { return e.Leader(id) }}}
 }
 
 // Lead sends a shard's calls to local until the returned function is called.
@@ -256,20 +255,12 @@ func (m method[Req, Reply]) try(ctx context.Context, c calls, id ids.Shard, req 
 	return reply, true, err
 }
 
-// relay forwards a call to a shard's leader. It gives up as soon as another node is said to lead,
-// because a frozen node neither answers nor closes its connection.
+// relay forwards a call to a shard's leader. It gives up as soon as another node is said to lead.
 func (m method[Req, Reply]) relay(ctx context.Context, c calls, id ids.Shard, leader string, req *Req) (*Reply, error) {
-	lookAfter := 50 * time.Millisecond // most calls are over by then
-	if mux.Rides(ctx) {
-		lookAfter = time.Second
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	look := time.AfterFunc(lookAfter, func() {
-		c.relaying[id].until(ctx, func() bool { return c.engine.Leader(id) != leader })
-		cancel()
-	})
-	defer look.Stop()
+	remove := c.relaying.add(destination{id, leader}, cancel)
+	defer remove()
 	return m.remote(c.peer(leader), relayedCall{ctx}, req)
 }
 
