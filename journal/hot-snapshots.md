@@ -54,7 +54,8 @@ These are single runs of four nodes on four cores of a busy machine: `bench --pr
 | The nodes' µs for a reference | 2,136 | 2,243 |
 | Packets for one | 21.6 | 23.8 |
 
-So it costs about 5% where one shard would have been enough. **The gain is not measured,** since four cores fill before one shard does.
+So it costs about 5% where one shard would have been enough. No time shows a gain here, since four cores fill before one shard does.
+By counts, twenty schedulers that granted one snapshot 1,200 times a second caused 213 questions a second, with three nodes.
 A scheduler that resolves a name for each grant, on a node that leads shard 0, still costs that shard one read each.
 
 ## What the simulation found
@@ -64,3 +65,13 @@ So its publish counted as later than it was, and a rule let it displace newer pu
 Asking every shard that has a link would have needed no flag, but would put all of them on such a publish's path.
 
 Two leaks after salvages were the checker's. It had never met a hold on a link, took one for broken, and so never released it.
+
+## On sixty machines
+
+At 80,000 references a second, the two shards with the benchmark's thousand templates had got 12,000 pins a second, and the cluster had served 65%. With 2828b18a, which has other changes too, it served 97%.
+The busier of those shards still got 8,000 pins, 4,900 questions and 450 pins of links a second, and **was still the limit** once its machine lost two cores to its host.
+
+- A question is shared only by the pins that reach one node within 8 ms. That is few for a template with 100 pins a second on eight shards. One call for all of a node's questions to a shard would bound them.
+- The links of borrowed pins do not linger, as those of forks do, so they are made again and again.
+- The schedulers' own questions were 0.04 calls for a reference.
+- Most of those templates are too cold to lend. Only a better spread of the templates themselves would help there.

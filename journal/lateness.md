@@ -65,6 +65,11 @@ From the tenth second on, when calls are refused and retried, they took 1.0. Eac
 
 My first sign was the shard's `Stalled`. That stays false while it is a read or an increment that hangs.
 
+## On sixty machines
+
+With 20,000 hosts, nodes answered 0.02 `GetTopology` for a reference at 40,000 and 60,000 a second, and 0.04 at 80,000 (2828b18a). Before these changes it was 0.12 at 20,000. The hosts' refresh alone is 0.017 at 40,000.
+Those machines were much quieter than the first sixty. An overload there had also given each late relayed call a second goroutine, so one timer now watches them all.
+
 ## What was left alone
 
 Raft's heartbeats were 92 frames a second for each node, and gossip 17 reports. Both follow a node's own shards or a fixed rate, and not the size of the cluster.
