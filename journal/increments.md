@@ -18,10 +18,11 @@ Together those are still one register with a conditional write. So regrouping, `
 | What keeps an old leader from adding one? | The lease; or an object in the next one's place | The end mark. With the lease alone, an acknowledged write would rest on two clocks, and on a 404. |
 | When does a claimer set the mark? | After its claim, as in the first model; or before | Before. It then knows the whole log when it compares the replicas' (G2), and a mark with no claim costs a running leader one head. |
 | Does a new leader in a running group set one? | | No. It has every commit, so a failover takes no further request. |
-| Does a quiet shard use them? | Always; or only after a recent head | Only within 2 s of a head. A lone write would save 33 ms on S3, but would cost a second PUT and a DELETE. And a create succeeds in a bucket that was rolled back, where the head's condition fails. |
+| Does a quiet shard use them? | Always; or only after a recent head | Only within 2 s of a head. A lone write would save 33 ms on S3, but would cost a second PUT and a DELETE. |
 | Do witnesses look for them? | | No. They never looked for a head that only answers waited for. A head now takes in a second's entries at once, so they also get fewer segments. |
 
-That leaves one thing weaker. A busy leader whose head is deleted or rolled back used to notice at its next write, and now notices within 2 s. Such a bucket needs a salvage with the disks in any case, and those have the writes.
+At first a busy leader noticed only within 2 s that its head had been deleted or rolled back. That seemed harmless, since such a bucket needs a salvage with the disks in any case. It was a wrong guess: an old script that deletes the head and then pushes
+had its push confirmed, and the bucket alone could not have given it back. Each increment now has a HEAD of the head beside it, which adds a twelfth to its price. A rollback can still go unnoticed for the time of one write of the head.
 
 ## What the model and the tests found
 

@@ -83,7 +83,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		FirstBlock: schema.FirstBlock(n.layers.Repository()), RandomBelow: mathrand.Uint64N, ConfirmRecord: n.layers.ConfirmRecord,
 		Spacing: cmp.Or(n.config.Testing.RecordEvery/10, ownership.DefaultPeriod), Await: awaitDuring(ctx),
 		WaitsForStore: func() bool { return n.config.WaitsForStore(rows.Voters()) }, Voters: rows.Voters,
-		Overlap: ownership.DefaultOverlap, LacksRoom: n.layers.Log(id).LacksRoom,
+		Overlap: ownership.DefaultOverlap, HeadVersion: n.layers.HeadVersion, SideBySide: task.SideBySide, LacksRoom: n.layers.Log(id).LacksRoom,
 	})
 	loop.CannotAnswer = owner.CannotAnswer
 	thrifty := collector.Thrifty(owner, &n.clock, owner.Spacing, n.engine.Shards)

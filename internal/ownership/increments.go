@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -34,7 +35,7 @@ type incrementPace struct {
 
 // headAges returns the age at which a head with increments is replaced, and that after which it gets no more.
 // The first is over a period, so that the collector's rounds usually come first. The second bounds how long a leader
-// answers after its head was deleted or rolled back, which no increment would show. A claim takes longer than that.
+// answers while it cannot write its head. A claim takes longer than that.
 func (o *Owner) headAges() (due, limit time.Duration) {
 	const requestsOfRounds = 4 // from the start of one write of the head to the end of the next
 	period := min(o.Period, DefaultPeriod)
@@ -155,13 +156,40 @@ func (o *Owner) sendLink(ctx context.Context, l *link) error {
 	}
 	ctx, cancel := o.timeFor(ctx, 1)
 	defer cancel()
-	if err := o.Shipper.WriteIncrement(ctx, l.previous.String(), inc); err != nil {
+	var unwritten, headless error
+	o.SideBySide.Run([]func(){
+		func() { unwritten = o.Shipper.WriteIncrement(ctx, l.previous.String(), inc) },
+		func() { headless = o.checkHead(ctx) },
+	})
+	if err := cmp.Or(unwritten, headless); err != nil {
 		return err
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	l.stored = true
 	o.chain.advance()
+	return nil
+}
+
+var errHeadChanged = errors.New("the head is not the one that this epoch has written")
+
+// checkHead fails if the head has been deleted or rolled back, since no reader would then get to an increment (N2).
+// While this epoch is replacing the head it cannot know the version, and that write's own condition is the check.
+func (o *Owner) checkHead(ctx context.Context) error {
+	o.mu.Lock()
+	known, number, wasWriting := o.inBucket, o.chain.inHead, o.writingSince != nil
+	o.mu.Unlock()
+	version, err := o.HeadVersion(ctx, o.Shard)
+	if err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	isKnown := known != nil && known[store.LogBucket(o.Shard, len(known))].Version == version
+	metOwnWrite := wasWriting || o.writingSince != nil || o.chain.inHead != number
+	if !isKnown && !metOwnWrite {
+		return errHeadChanged
+	}
 	return nil
 }
 

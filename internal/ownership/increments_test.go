@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
@@ -49,6 +50,7 @@ func startLoggedShard(t *testing.T) *loggedShard {
 			Epoch: o.Epoch, Now: time.Now, BaseEvery: time.Hour, Keep: time.Hour, MayDelete: func() bool { return true },
 		})
 		s.Store, o.Store = o.Store, s
+		o.HeadVersion, o.SideBySide = s.headVersion, task.SideBySide
 		o.Overlap, o.AnswerSpacing, o.WaitsForStore = DefaultOverlap, 10*time.Millisecond, func() bool { return false }
 	}).owner
 	return s
@@ -71,6 +73,12 @@ func (s *loggedShard) WriteRecords(ctx context.Context, shard ids.Shard, read []
 	}
 	_, version, _ := s.bucket.ReadHead(ctx)
 	return []store.Record{store.RecordIn(data, version)}, nil
+}
+
+func (s *loggedShard) headVersion(ctx context.Context, _ ids.Shard) (string, error) {
+	defer pass(ctx, createTime/2)
+	_, version, err := s.bucket.ReadHead(ctx)
+	return version, err
 }
 
 type slowIncrements struct {
@@ -234,21 +242,36 @@ func TestAnEndMarkWithNoClaimCostsOnlyTime(t *testing.T) {
 	})
 }
 
-func TestAShardWhoseHeadIsGoneSoonStopsAnswering(t *testing.T) {
-	for _, learnsNothing := range []bool{false, true} {
+func TestNothingIsAnsweredOnceTheHeadIsDeletedOrRolledBack(t *testing.T) {
+	for _, deleted := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			s := startLoggedShard(t)
-			s.load(100 * time.Millisecond)
-			s.bucket.Set(bucketlog.HeadName, nil)
-			s.headsHang.Store(learnsNothing)
-			began := time.Now()
-			for _, err := s.call(); err == nil; _, err = s.call() {
-				if time.Since(began) > 2*time.Second {
-					t.Fatal("it still answers")
-				}
+			old, _, _ := s.bucket.ReadHead(t.Context())
+			time.Sleep(3 * time.Second)
+			s.load(200 * time.Millisecond)
+			if deleted {
+				old = nil
+			}
+			s.bucket.Set(bucketlog.HeadName, old)
+			if _, err := s.call(); err == nil {
+				t.Error("it still answers")
 			}
 		})
 	}
+}
+
+func TestAShardThatCannotWriteItsHeadSoonStopsAnswering(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startLoggedShard(t)
+		s.load(100 * time.Millisecond)
+		s.headsHang.Store(true)
+		began := time.Now()
+		for _, err := s.call(); err == nil; _, err = s.call() {
+			if time.Since(began) > 2100*time.Millisecond {
+				t.Fatal("it still answers")
+			}
+		}
+	})
 }
 
 func TestADamagedIncrementIsReportedWithThoseBeforeIt(t *testing.T) {

@@ -84,6 +84,9 @@ type Options struct {
 	AnswerSpacing time.Duration
 	// Overlap is how many increments may be on their way. With 0, or with no Shipper, answers wait for heads.
 	Overlap int
+	// HeadVersion is store.Layers.HeadVersion, and SideBySide runs it beside the write of an increment. With Overlap, only the latter may be nil.
+	HeadVersion func(ctx context.Context, shard ids.Shard) (string, error)
+	SideBySide  task.Runner
 	// WaitsForStore reports whether answers wait until a record names their commits. It is called
 	// in decisions, so it must not block.
 	WaitsForStore func() bool

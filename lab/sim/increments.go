@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -25,6 +26,15 @@ func (n *node) archive() bucketlog.Archive {
 	archive := log.archive()
 	archive.Increments = increments{log, n}
 	return archive
+}
+
+// headVersion takes no time, since it would run beside the write of an increment.
+func (n *node) headVersion(_ context.Context, shard ids.Shard) (string, error) {
+	head := n.w.bucket.records[shard][n.w.logOf(shard).bucket()]
+	if head.Data == nil {
+		return "", errStore
+	}
+	return head.Version, nil
 }
 
 // List may leave out an object, as a false 404 would.

@@ -171,7 +171,7 @@ func (n *node) start() (err error) {
 			return nil
 		},
 		ReadHead: recorder{w.bucket, n}.ReadHeadRecord,
-		Shipper:  n.newShipper(), AnswerSpacing: 40 * time.Millisecond, Overlap: simOverlap,
+		Shipper:  n.newShipper(), AnswerSpacing: 40 * time.Millisecond, Overlap: simOverlap, HeadVersion: n.headVersion,
 		WaitsForStore: func() bool { return !w.replicated }, Await: n.awaitClosed,
 		// Most claims leave out nothing, so that chance does not hide a claim that is not exclusive.
 		RandomBelow: func(bound uint64) uint64 { return oneOf(w, 0, 0, 0, w.rand.Uint64N(bound)) },
