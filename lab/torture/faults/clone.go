@@ -111,7 +111,8 @@ type recordWrites struct {
 
 func (w *recordWrites) watch(store http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/owners/") {
+		isEndMark := strings.Contains(r.URL.Path, "/next/") // A claim writes one before the head.
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/owners/") && !isEndMark {
 			w.mu.Lock()
 			w.paths[r.URL.Path] = true
 			w.mu.Unlock()
