@@ -89,9 +89,10 @@ The shares of the hosts' time are the first run's. In the second, the step began
 | Allocating | 6 |
 | Reading the cache | 6 |
 
-**What stands between the fork and 7 s.** The median host needs 20 s of CPU on four cores and waits for a fifth of its time, and the last one has a third of its cores stolen. So the agent would have to spend about 5 s, and no one cause is over an eighth of it. These are the next steps:
+**What stands between the fork and 7 s.** The median host needs 20 s of CPU on four cores and waits for a fifth of its time, and the last one has a third of its cores stolen. So the agent would have to spend about 5 s, and no one cause is over an eighth of it.
 
-- Decoding rose while the bytes fell. A push ahead of a fault ends within a chunk, which is then decoded again. And sixteen forks that read one range of their disk together each decode it.
+Decoding rose while the bytes fell. A push ahead of a fault ended within a chunk, which was then decoded again. And sixteen forks that waited for one range of their disk each decoded it. Both have been mended since, and a local host of twelve forks decodes 249 MiB in place of 297. These steps are left:
+
 - A stored byte is written to the cache and read back before it is decoded. A working set's could be decoded from the request's buffer.
 - The smaller pushes make more requests, and each has its own HTTP request, timers and goroutines, and often a handshake. One connection to each peer, with requests that name several ranges, would spare those.
 - A slow host serves as much as a quick one.

@@ -140,9 +140,29 @@ func (c *Chain) decode(ctx context.Context, b batch) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(decoders)
 	for step := range slices.Chunk(chunks, decodeStep) {
-		group.Go(func() error { return c.layers.Read(ctx, step, use) })
+		group.Go(func() error { return c.layers.Read(ctx, c.takeFromOthers(ctx, b, step), use) })
 	}
 	return group.Wait()
+}
+
+// takeFromOthers waits for the stored bytes of some chunks, and returns those that no other reader has decoded
+// meanwhile. Forks read the same parts of their disks together, and all wait for one request.
+func (c *Chain) takeFromOthers(ctx context.Context, b batch, chunks []*layer.Chunk) (left []*layer.Chunk) {
+	if b.ring == nil {
+		return chunks
+	}
+	for run := range layer.Runs(chunks, maxRun, 0) {
+		if c.cache.fetcher.get(ctx, c.wantRun(run, needed), nil) != nil {
+			return chunks // reading them tries again, and reports the error
+		}
+	}
+	for _, chunk := range chunks {
+		isLacking := func(piece layer.Piece) bool { return !b.ring.read(c.idOf(chunk), b.target(piece), piece.Skip) }
+		if slices.ContainsFunc(b.pieces[chunk], isLacking) {
+			left = append(left, chunk)
+		}
+	}
+	return left
 }
 
 // request starts to fetch those of some sorted chunks that the cache lacks, and does not wait for them.

@@ -127,7 +127,13 @@ func (m *memory) runAhead(to *target, offset int64) layer.Extent {
 	if offset-start < layer.ChunkSize {
 		return layer.Extent{}
 	}
-	return layer.Extent{Offset: offset, Length: (offset - start) / 2 / pageSize * pageSize}
+	// The rest of the last chunk costs nothing more now, and a fault would decode it again.
+	end := offset + (offset-start)/2/pageSize*pageSize
+	for piece := range m.file().Pieces(end-pageSize, layer.ChunkSize) {
+		end = max(end, (piece.Offset+piece.Length)/pageSize*pageSize)
+		break
+	}
+	return layer.Extent{Offset: offset, Length: end - offset}
 }
 
 // pushRegionIfDue counts a fault, and pushes its region once the region has had enough faults.
