@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,30 +53,66 @@ func TestAChecksumThatTheStoreHasNotCheckedSealsNothing(t *testing.T) {
 	w.wantWrongBytesUnsealed()
 }
 
+// startStoppable starts a cluster whose store echoes checksums while a flag is set.
+func startStoppable(t *testing.T, nodes int, stopped *atomic.Bool) *world {
+	var url string
+	return enter(t, localtest.Start(t, local.Options{Nodes: nodes, Shards: 1, Configure: func(_ int, c *config.Node) {
+		if url == "" {
+			bucket, err := s3.New(c.Stores[0])
+			check(t, err)
+			tap := echoingTap(bucket, c.Stores[0].Bucket)
+			echo := tap.Request
+			tap.Request = func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+				if stopped.Load() {
+					echo(w, r, store)
+				} else {
+					store.ServeHTTP(w, r)
+				}
+			}
+			url = startTap(t, tap, c.Stores[0].URL)
+		}
+		c.Stores[0].URL = url
+	}}))
+}
+
 func TestAStoreThatStopsCheckingChecksumsSealsNothingWrong(t *testing.T) {
 	t.Parallel()
 	var stopped atomic.Bool
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) {
-		bucket, err := s3.New(c.Stores[0])
-		check(t, err)
-		tap := echoingTap(bucket, c.Stores[0].Bucket)
-		echo := tap.Request
-		tap.Request = func(w http.ResponseWriter, r *http.Request, store http.Handler) {
-			if stopped.Load() {
-				echo(w, r, store)
-			} else {
-				store.ServeHTTP(w, r)
-			}
-		}
-		c.Stores[0].URL = startTap(t, tap, c.Stores[0].URL)
-	}}))
+	w := startStoppable(t, 1, &stopped)
 	w.publish("", 1)
 	stopped.Store(true)
 	w.wantWrongBytesUnsealed()
 }
 
-// wantWrongBytesUnsealed uploads other bytes than were declared, to a store that takes them.
+// A busy node of a large cluster leaves the probe to its chair.
+func TestAChairNoticesThatTheStoreHasStoppedCheckingChecksums(t *testing.T) {
+	t.Parallel()
+	var stopped atomic.Bool
+	w := startStoppable(t, 8, &stopped)
+	w.publish("", 1)
+	stopped.Store(true)
+	wrong := w.uploadWrongBytes()
+	stopped.Store(false)
+	var busy []*client.Draft
+	for range 4 {
+		draft := w.add("", slices.Repeat([]client.Source{client.Bytes("disk", noise(10))}, 40)...)
+		w.check(draft.Upload(w.ctx))
+		busy = append(busy, draft)
+	}
+	for _, draft := range busy {
+		w.check(draft.Seal(w.ctx))
+	}
+	stopped.Store(true)
+	w.wantError(wrong.Seal(w.ctx), api.LayerNotSealed)
+}
+
 func (w *world) wantWrongBytesUnsealed() {
+	w.wantError(w.uploadWrongBytes().Seal(w.ctx), api.LayerNotSealed)
+	w.restore(w.publish("", 1))
+}
+
+// uploadWrongBytes uploads other bytes than were declared, to a store that takes them.
+func (w *world) uploadWrongBytes() *client.Draft {
 	data := noise(1000)
 	wrong := w.add("", client.Bytes("disk", data))
 	upload := wrong.Layers()[0].Transfer
@@ -88,6 +125,5 @@ func (w *world) wantWrongBytesUnsealed() {
 	w.check(err)
 	resp.Body.Close()
 	w.expect(resp.StatusCode == http.StatusOK, "the store to refuse the wrong bytes")
-	w.wantError(wrong.Seal(w.ctx), api.LayerNotSealed)
-	w.restore(w.publish("", 1))
+	return wrong
 }

@@ -126,6 +126,7 @@ func TestChairsDivideTheBuckets(t *testing.T) {
 				n.delayForLayers.Store(int64(2 * time.Second))
 			}
 		}
+		nodes[24].delay.Store(int64(time.Second)) // The other chair agrees first.
 		nodes[0].busily().wantUnsealedBeside(upload(c.twin, 3), upload(buckets[0].memoryBucket, 0))
 		time.Sleep(compareTimeout)
 	})
