@@ -86,4 +86,5 @@ Each snapshot that is owed must restore with the checksums that its client compu
 
 - A layer that the mirror's own store loses is found only by a drill, and is put back by hand. Each new base could be compared with a listing.
 - A round ends before the next is planned, so one very large layer holds up the copying of later ones, and the link is idle for about a second between rounds.
+- Both sites keep one repository ID, so a machine that calls both has one journal of its commands' holds. A killed command's hold could then be left at the other site.
 - The chart does not run the mirror.

@@ -93,6 +93,12 @@ func TestAMirrorIsPromotedAndMirroredBack(t *testing.T) {
 	for shard := range here {
 		w.expect(here[shard].layers[0].Id < there[shard].layers[0].Id, "IDs that the first site could reach")
 	}
+	w.check(os.WriteFile(filepath.Join(dir, "late"), []byte("late"), 0o600))
+	late := w.cli(0, "push", "late="+filepath.Join(dir, "late"))
+	for range 2 {
+		rescued := w.cli(0, "copy", late, "--to-cluster", m.second.Path(), "--to-credential", m.second.Admin())
+		second.cli(0, "restore", rescued, t.TempDir())
+	}
 
 	back := withMirror(second, local.Options{Nodes: 1}, 0)
 	back.settings.From = m.settings.To
