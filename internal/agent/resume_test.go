@@ -284,7 +284,7 @@ func TestManyFaultsInARegionHaveAllOfItPushed(t *testing.T) {
 			return true
 		}
 		w.check(vm.evict())
-		for i := 2; i < 22; i++ {
+		for i := 21; i >= 2; i-- { // upwards, a busy host would take them for one run
 			vm.touch(start + i*layer.ChunkSize)
 		}
 		time.Sleep(moment)
