@@ -19,3 +19,8 @@ The image's record also names the place that came with its hold. A new agent fre
 Closes are now counted by name too, so a repeated fork waits for that one. An open that fails records its close before it releases its hold, since a kill between those steps had the same result.
 
 The first idea was to free the place when the journal hands the hold to the image. But if the shard is slow, the journal hands over a hold on its proof, which knows no place. A repeat could also slip in just before that close was counted.
+
+## With a grant
+
+A later promise check had a repeat get `not_granted` after such a kill. In the same window, the image took the grant's one hold and released it. That is reproduced, though the run's record does not show which step the kill had hit.
+An image that only an unfinished open has used now leaves a grant's hold and its place to the repeat (`TestAGrantOutlivesAnOpenThatDiesAtAnyChangeToTheDisk`).

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -25,8 +26,10 @@ type adoption struct {
 	prefixes []*chain
 	// unknown has a channel for each volume of which no record can be read. It is closed with that volume.
 	unknown []chan struct{}
-	// opened has the places that came with the images' holds.
-	opened []client.SandboxWriter
+	// opened has the places that came with the images' holds, by those holds' owners.
+	opened map[string]client.SandboxWriter
+	// wasOpening says that a volume has a directory and no record yet.
+	wasOpening bool
 	// replaced has the IDs of the volumes that later ones have replaced in rollbacks.
 	replaced map[uint64]bool
 	// hasServed says that a volume was opened in this boot, so an earlier Manager has sorted out those of the last.
@@ -37,7 +40,7 @@ type adoption struct {
 
 // adopt loads all images and volumes, and has their holds recovered in the background.
 func (m *Manager) adopt(journal string) error {
-	a := adoption{m: m, chains: map[string]*chain{}, replaced: map[uint64]bool{}}
+	a := adoption{m: m, chains: map[string]*chain{}, replaced: map[uint64]bool{}, opened: map[string]client.SandboxWriter{}}
 	a.publishes = sync.OnceValue(func() map[string]*api.PublishRequest { return client.JournalPublishes(journal) })
 	volumes, err := m.listVolumes()
 	if err != nil {
@@ -63,6 +66,7 @@ func (m *Manager) adopt(journal string) error {
 		}
 	}
 	m.migrateFiles("requests", m.migrateOpening)
+	a.leaveGrantsUnclaimed()
 	a.closeOrphanedPlaces()
 	m.tasks.start(func() { m.holds.recover(journal, a.chains, a.unknown) })
 	for _, image := range m.Images() {
@@ -88,6 +92,23 @@ func (m *Manager) adopt(journal string) error {
 	}
 	m.holds.adoptedCounted = m.openAdopted(a.chains)
 	return nil
+}
+
+// leaveGrantsUnclaimed keeps the images of unfinished opens from taking their grants' holds, and then releasing them.
+// A grant makes only one hold, so that must wait for the open's repeat, as if there were no image; see inheritGrantRequests.
+func (a *adoption) leaveGrantsUnclaimed() {
+	if !a.wasOpening {
+		return
+	}
+	for _, image := range a.m.Images() {
+		owner := image.chain.record.Owner
+		isKept := image.users > 1 || a.m.options.KeepImage != nil && a.m.options.KeepImage(image.id)
+		isShared := image.chain.users.Load() > 2 // the image and the adoption are two
+		if !isKept && !isShared && strings.HasPrefix(owner, grantOwnerPrefix) {
+			delete(a.chains, owner) // The adoption now never releases the chain.
+			delete(a.opened, owner)
+		}
+	}
 }
 
 // closeOrphanedPlaces frees the places of opens that died between the image's record and the volume's. The journal
@@ -183,7 +204,7 @@ func (a *adoption) image(id uint64) error {
 		return a.remove(imagesDir, id)
 	}
 	if record.Opened != nil {
-		a.opened = append(a.opened, *record.Opened)
+		a.opened[record.Chain.Owner] = *record.Opened
 	}
 	image := &Image{m: a.m, id: id, file: record.File, size: record.Size, chain: a.chain(record.Chain), users: 1}
 	if record.IsCapture {
@@ -221,6 +242,7 @@ func (a *adoption) volume(ctx context.Context, id uint64) error {
 	case unreadable(err):
 		return err
 	case err == errUnused:
+		a.wasOpening = true
 		return a.remove(volumesDir, id)
 	case err != nil:
 		var copied volumeRecord

@@ -3,6 +3,7 @@ package volume_test
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -62,6 +63,8 @@ type repository struct {
 	shards int
 	sdk    *client.Client
 	hosts  atomic.Int64
+	// hostTLS, if set, has the credential of the host "web", under which all hosts register.
+	hostTLS *tls.Config
 }
 
 func startRepository(t testing.TB, nodes, shards int) *repository {
@@ -71,7 +74,7 @@ func startRepository(t testing.TB, nodes, shards int) *repository {
 func startRepositoryWith(t testing.TB, o local.Options) *repository {
 	r := &repository{Cluster: localtest.Start(t, o), shards: o.Shards}
 	var err error
-	r.sdk, err = client.New(client.Config{Nodes: r.File().URLs()})
+	r.sdk, err = client.New(client.Config{Nodes: r.File().URLs(), Credential: r.Admin()})
 	must(t, err)
 	t.Cleanup(func() { _ = r.sdk.Close(t.Context()) })
 	return r
@@ -165,7 +168,11 @@ func (h *host) forgetWitness() {
 }
 
 func (h *host) register() {
-	registered, err := h.repository.sdk.Register(h.t.Context(), fmt.Sprint("host-", h.repository.hosts.Add(1)), h.options.BootID)
+	name := fmt.Sprint("host-", h.repository.hosts.Add(1))
+	if h.repository.hostTLS != nil {
+		name = "web/" + name
+	}
+	registered, err := h.repository.sdk.Register(h.t.Context(), name, h.options.BootID)
 	must(h.t, err)
 	h.holder = registered.ID()
 }
@@ -177,7 +184,7 @@ func (h *host) start() {
 	var err error
 	l.sdk, err = client.New(client.Config{
 		Nodes:     h.repository.File().URLs(),
-		NodeHTTP:  &http.Client{Transport: nodeTransport{h, &http.Transport{DialContext: wire{h, l}.dial}}},
+		NodeHTTP:  &http.Client{Transport: nodeTransport{h, &http.Transport{DialContext: wire{h, l}.dial, TLSClientConfig: h.repository.hostTLS}}},
 		StoreHTTP: &http.Client{Transport: &storeTransport{wire: wire{h, l}}},
 	})
 	must(h.t, err)
