@@ -16,6 +16,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -78,13 +79,16 @@ var hostKilohertz = sync.OnceValue(func() string {
 	return string(match[1]) + "000"
 })
 
+// resumed numbers the sockets of VMs on files, many of which may start in one directory at once.
+var resumed atomic.Int64
+
 // OnFiles returns the options that resume a VM from a directory into which a
 // snapshot was restored. The caller closes their State.
 func OnFiles(image, dir string) (Options, error) {
 	launch := vmm.Launch{
 		Memory: filepath.Join(dir, "memory"),
 		State:  filepath.Join(dir, vmm.StateFile),
-		QMP:    filepath.Join(dir, "qmp"),
+		QMP:    filepath.Join(dir, fmt.Sprint("qmp", resumed.Add(1))),
 	}
 	memory, err := os.Stat(launch.Memory)
 	if err != nil {
