@@ -154,10 +154,12 @@ The other changes scan for the working set beside the capture, which took 9 ms. 
 
 **Both miss their aims.** The upload and the publish are three round trips to the store, or 76 ms at the least, and the capture and the build take 50.
 
+Later, the agent came to ask QEMU about its devices, and to sync, beside copying ahead. Three runs of `-rounds 2` at 68a4f1d4, on a quiet machine, gave 39 to 62 ms until captured, with a median of 44.
+Until durable, the first turn after the GiB took 207 to 240, and the second 148 to 168. These are fewer turns than above, so the two do not compare closely. Both aims are still missed.
+
 | What could shorten it | Gain, ms | Why not yet |
 |---|--:|---|
 | The node asks about the layer while it writes its log | 25 | It is the catalog's rule that a seal comes first. |
-| Ask QEMU about its devices while copying ahead | 5 | A capture that will be refused must not change the volume. |
 | Parts of 1 MiB or less | Up to 15, above 1 MiB | Two to four times the PUTs and HEADs, and a URL for each in every pin |
 
 Nothing was changed for a GiB. It needs an upload that begins before the row has all its checksums, and less than the present 13.6 processor seconds.

@@ -60,6 +60,25 @@ A volume's next checkpoint after a fork or a rollback waits on the same channel 
 
 `TestForksEqualByteArraysThroughEverything` forks and rolls back at random while the process dies, the disk fills and uploads are refused. `TestRandomWorkWithForks` does so with real agents, which it kills.
 
+## What it gains
+
+**Twenty forks miss their aim of 1.2 times local files.** These are from `benchvm -generations 1 branch`, with QEMU's emulation, four cores for the host and the store 20 ms away. Each time is the median child's first answer.
+
+| | Forks, s | Local files, s | Ratio | A checkpoint and opens, ratio |
+|---|--:|--:|--:|--:|
+| A quiet machine, 68a4f1d4, four rounds in two runs | 1.60 to 1.76 | 0.49 to 0.82 | **2.1 to 3.3** | 2.2 to 3.7 |
+| A busy machine, with `--no-shared-memory`, three rounds | 1.20 to 1.40 | 0.70 to 0.83 | 1.5 to 2.0 | 2.0 to 2.3 |
+| The same machine just afterwards, with the default | 1.82 to 2.06 | 0.70 to 0.88 | 2.1 to 2.9 | 2.3 to 2.7 |
+
+**[Sharing memory with relatives](relatives-share-memory.md) seems to cost these forks half a second.** That is one pair of runs. Siblings have one image anyway, so try first to leave their starts untraced.
+
+On the quiet machine, the call took 74 to 199 ms. A rollback took 52 to 75, and its VM had answered after 284 to 345.
+A third run there failed, because the VMs on local files raced for one socket. That is mended.
+
+So the call is a tenth of the wait, and the rest is processor time for starting VMs. In one profile, QEMU used 3.0 of 6.4 s, and the launchers and the openers of its files 1.7.
+A command's start has since gone from 35 ms of processor time to 22, by [holding off the collector](../internal/base/startheap/startheap.go). The next step is to start a VM without those two processes.
+What a fork surely gains today is that it needs no bucket.
+
 ## What is left
 
 - A memory image keeps its links until its last VM ends, although the capture's layer has the same pages by then.
