@@ -91,3 +91,19 @@ Seven nodes relay nothing, so their extra cost was never relays. They had twice 
 
 A commit also needs only one follower. So a shard that makes over 80 commits a second sends each entry at once only to its quicker one, and gives the other all of 100 ms in one message.
 A commit that takes twice its usual time goes to both, and so do the next. On cores that were full, nearly all did, so there it saved nothing.
+
+**A quiet machine did not show the gain.** Both clusters ran side by side on 32 cores, three times each with be214747 and with 8c5ccf2d. The second has many other changes, which add a call to each open and write the log more often.
+
+```sh
+tidemark-lab bench --production --large-bucket=false --nodes N --shards N+1 --node-cores TEN --layers 30000 --working-set 10000 \
+    --holders 600 --holds 6000 --workers 5 --rate 8000 --warmup 6s --duration 8s
+```
+
+| The nodes' µs for a reference | Three nodes | Seven | Their ratio, run by run |
+|---|--:|--:|--:|
+| Before | 720, 673, 665 | 1,088, 1,023, 1,012 | 1.51, 1.52, 1.52 |
+| After | 738, 704, 687 | 1,006, 1,007, 1,026 | 1.36, 1.43, 1.49 |
+
+The target is 1.3, and 400 µs. The seven's load was 55 to 3,500 ms late on its six cores, so their times say little; a pin's p99 there was 135, 226 and 5,571 ms before, and 268 to 412 after.
+The beat and the spare follower were not timed alone. With two shards at 220 commits a second each, the spare took a commit's messages from four to three.
+On sixty machines a reference cost 10.9 packets and 1,270 µs at 80,000 a second, against targets of 6 and 400. The estimates above leave out TCP's acknowledgements and the store.

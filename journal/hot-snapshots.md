@@ -65,6 +65,7 @@ So its publish counted as later than it was, and a rule let it displace newer pu
 Asking every shard that has a link would have needed no flag, but would put all of them on such a publish's path.
 
 Two leaks after salvages were the checker's. It had never met a hold on a link, took one for broken, and so never released it.
+It then took one for whole although a salvage had lost its head's seal. Such a hold is reported, and ends when the operator accepts the loss, like a child on another shard.
 
 ## On sixty machines
 

@@ -645,3 +645,7 @@ A write to part of an uncached block now [goes on after a second](an-hour-withou
 | `TestRelativesDecodeAChunkOnce` | It went with `DecodeShared`. Relatives now [push a page once](relatives-share-memory.md), which `TestOneRelativeClaimsAPageOfTheirBase` covers. |
 | `TestManyFaultsInARegionHaveAllOfItPushed` | It touches the same chunks downwards. A busy host now [pushes ahead of a run](runs/rollout-with-peers.md#where-two-agents-cpu-went) in place of its region, so the test depended on the machine's load. |
 | `TestAStrainedHostStopsGuessesThatGoUnused` | Its case of busy cores allows three quarters of the file, where it allowed a fifth, because [that rule was a regression](guesses-must-pay.md#busy-cores-are-not-a-full-link). `TestBusyCoresCostARandomReaderOfMostChunksFewRequests` bounds the other side. |
+
+## Holds on links in the salvage's checker
+
+`lab/sim/check_salvage.go` counted every hold on a link as broken, and had never met one. It now requires such a hold to last, unless its chain or its head's seal is lost. That is its rule for a child on another shard.

@@ -64,7 +64,8 @@ func (c *salvageChecker) noteReference(name string, head ids.Layer, h *holder) {
 	w := c.w
 	hadEnded := w.ownershipChecker.endAsked[name]
 	w.ownershipChecker.endAsked[name] = false
-	if l := c.wholeLayer(head); l != nil {
+	// A hold on a link needs its head's seal, as a child on another shard does.
+	if l := c.wholeLayer(head); l != nil && (head.Shard == shardOf(name) || l.sealed != 0) {
 		w.oracle.newRef(name, l, h)
 		w.reachIf(hadEnded, returnedWhole)
 	} else {
