@@ -38,6 +38,8 @@ A process of its own outlives the server, and needs neither. It is our own progr
 | Each with its own file | 503 | 93 | 4.3 | 0.74 | 6.4 |
 | **With a base** | 48 | 76 | 2.6 | 0.67 | 5.9 |
 
+Two more rounds with another seed gave 718 and 751 MiB against 48, and 4.8 and 5.8 s of CPU against 2.6 and 2.8. But there **the first answer was slower,** at 0.72 s against 0.58.
+
 The 48 leaves out the pages of the base that were pushed and that no guest mapped, which is at most one guest's 84. Each guest mapped 386 to 524 runs, which had over 99% of its memory, and that took 47 to 95 ms of its start.
 The twenty-five files of the problem take 64 MiB in place of 1,600, in a program that sets `TIDEMARK_SHARE_MEMORY`. [On 34 hosts](runs/rollout-with-peers.md#after-those-changes), the last of 544 moves took 12.1 s in place of 31.6.
 
@@ -50,6 +52,7 @@ So it does not help here, and at that pace the 1,600 MiB would take four minutes
 
 - The agent starts to track a QEMU as soon as it sees the mapping, and tries that once. `tidemark-remap` was still attached then, so the working set would not have been exact. It now waits.
 - A thread that mapped a second VM's memory at once still had its first offer, and shared one file in five.
+- Twenty forks of a running QEMU answered in 1.86 s in place of 1.37. They share one file already, and each paid for its runs only to share with their parent. A file with four volumes or more now takes no base.
 - Each look at a VMM's page tables read all its areas first. The address is now kept.
 
 ## What went with it

@@ -154,6 +154,11 @@ func TestTheForksOfACaptureShareNoPageThatItHasWrittenOrZeroed(t *testing.T) {
 	child := h.startDrivenQEMU("child", "cache=writeback")
 	w.wantBase(child.cmd.Process.Pid, qemuMemory)
 	w.wantBytes("the fork's memory", child.memory()[freeAt:], parent.memory()[freeAt:])
+
+	h.volume("fork", "vm", "a", "b", "c", "d")
+	if bases := w.basesOf(h.startDrivenQEMU("a", "cache=writeback").cmd.Process.Pid); len(bases) > 0 {
+		t.Errorf("one of four forks, which share their file already, maps %v", bases)
+	}
 }
 
 func TestAVMMThatIsBeingRemappedOutlivesTheServer(t *testing.T) {

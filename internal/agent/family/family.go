@@ -24,6 +24,8 @@ type Image interface {
 	Name() string
 	Size() int64
 	Layers() []*api.Layer
+	// Users counts the volumes that have the Image, and the file system.
+	Users() int
 	OpenChain(context.Context) (*cache.Chain, error)
 	// Overlaid returns, in order, every range in which the Image may not have its chain's bytes.
 	Overlaid() ([]layer.Extent, error)

@@ -27,6 +27,7 @@ type snapshot struct {
 	objects    []*layer.Object
 	memory     []byte
 	isReleased bool
+	forks      int
 }
 
 func (s *snapshot) Name() string                                    { return "memory" }
@@ -34,6 +35,7 @@ func (s *snapshot) Size() int64                                     { return int
 func (s *snapshot) Layers() []*api.Layer                            { return s.layers }
 func (s *snapshot) Chain() []*api.Layer                             { return s.layers }
 func (s *snapshot) Overlaid() ([]layer.Extent, error)               { return nil, nil }
+func (s *snapshot) Users() int                                      { return 2 + s.forks }
 func (s *snapshot) OpenChain(context.Context) (*cache.Chain, error) { return s.chain, nil }
 
 func (s *snapshot) ReadRange(_ context.Context, i int, p []byte, offset int64) error {
@@ -133,6 +135,11 @@ func TestTheBaseIsWhatManyHaveAndStrangersHaveNone(t *testing.T) {
 	for _, s := range append(twins, stranger) {
 		f.Add(s)
 	}
+	twins[0].forks = 19
+	if f.Choose(t.Context(), twins[0]) != nil {
+		t.Error("twenty forks of one file take a base")
+	}
+	twins[0].forks = 0
 	if plan := f.Choose(t.Context(), twins[0]); plan == nil || plan.Base.depth != 2 || len(plan.Runs) != 2 {
 		t.Errorf("alone with its twin, a snapshot has the plan %+v", plan)
 	}

@@ -17,6 +17,8 @@ const (
 	MaxRuns = 1024
 	// leastGain is how many bytes a base must save for each image.
 	leastGain = 1 << 20
+	// mostUsers is up to how many users an image takes a base. Four forks share their one file already, and each VM's start would pay for the runs.
+	mostUsers = 4
 )
 
 var pageSize = int64(os.Getpagesize())
@@ -74,7 +76,7 @@ func (f *Families) Choose(ctx context.Context, image Image) *Plan {
 	m.mu.Lock()
 	chosen := m.chosen
 	m.mu.Unlock()
-	if chosen != nil {
+	if chosen != nil || image.Users() > mostUsers {
 		return chosen
 	}
 	plan := m.plan(chain, m.bestBase(chain, counts))

@@ -15,6 +15,13 @@ func (i *Image) Layers() []*api.Layer {
 	return layers
 }
 
+// Users returns how many volumes have the Image, plus one for each Retain.
+func (i *Image) Users() int {
+	i.m.mu.Lock()
+	defer i.m.mu.Unlock()
+	return i.users
+}
+
 // OpenChain is Chain for a caller who may give up, and wants to know why it has failed.
 func (i *Image) OpenChain(ctx context.Context) (*cache.Chain, error) { return i.chain.open(ctx) }
 
