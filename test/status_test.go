@@ -208,6 +208,9 @@ func (w *world) metrics() map[string]float64 {
 
 // metricsOfAlerts also checks that the rules and the guide name real metrics.
 func metricsOfAlerts(w *world) {
+	mirror := &api.MirrorStatus{Name: "elsewhere", WholeUnixMs: time.Now().UnixMilli()} // Only a cluster with a mirror exports its metrics.
+	ask(w, w.sdk.Raw().NoteMirror, &api.NoteMirrorRequest{Status: mirror})
+	defer ask(w, w.sdk.Raw().NoteMirror, &api.NoteMirrorRequest{Status: mirror, Forget: true})
 	s := w.publish("", 1)
 	shard := uint32(shardOf(s.Id))
 	ask(w, w.sdk.Raw().PauseCollector, &api.PauseCollectorRequest{Shard: shard, Reason: "a test"})
