@@ -108,3 +108,15 @@ So the gateway now delays the looks at layers, and then refuses the log. The pla
 
 Two first results were the check's own mistakes. It fenced holders by their IDs from before a salvage, and it rolled back to an abandoned capture without the grant that this needs.
 A fork of such a capture takes no grant, so under grants it is refused. The caller must open its snapshot instead.
+
+### Later runs
+
+| Commit and seed | Seconds | Result |
+|---|--:|---|
+| cd8fd618, 116 | 130 | `wakes`, `copies`, `buckets`, `losses`, `strain` and `postgres` held. **`boxupgrade` broke `only_time` once.** |
+| cba4f77b, 117 | 100 | `sudden` held, with stranded intents. So had `distantsalvages`, with seed 114 on an earlier commit. |
+| cba4f77b, 117 | 130 | `nine` gave no verdict while it shared three cores with `sudden`: half of its calls were unanswered. Alone on them it held, with a quarter unanswered. |
+
+In `boxupgrade`, an agent was killed during an open with a grant, and the repeat was told that the grant had been used. Nothing was lost. A kill between the image's record and the volume's gave the same refusal in a test, and that is fixed. The run has not been repeated since.
+
+**Nine nodes still stall the gateway with no fault.** With several chairs, the same 40 s had 9 HEADs for each uploaded layer, and at least 369 of 5,379 calls timed out. The machine's load average was 122 then, so only the count of HEADs compares with the first run.

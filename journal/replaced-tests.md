@@ -649,3 +649,16 @@ A write to part of an uncached block now [goes on after a second](an-hour-withou
 ## Holds on links in the salvage's checker
 
 `lab/sim/check_salvage.go` counted every hold on a link as broken, and had never met one. It now requires such a hold to last, unless its chain or its head's seal is lost. That is its rule for a child on another shard.
+
+## A second reading of the redesigns' tests
+
+A model that wrote none of them read these diffs. Its verdicts are **model-labelled**, and it planted no bug in them.
+
+| Change | Verdict |
+|---|---|
+| The early hold, the budget of retries, the rollbacks of heads with their increments, shared generations, the two open bugs of the agent, and the respite's test | As strict, or stricter. |
+| The writes that wait for the store | As strict, by their author's description. They now cover a setting that is not the default. |
+| The torture's checker allows the deletion of increments | As strict. It takes one exact form of key, and still accuses a copy. |
+| The torture's copy counts only its writes of heads | **A little weaker.** It leaves out increments too, where only end marks needed that. |
+| The simulation's salvage checker reads a hold's head | Right. It also no longer requires a hold on a link to outlast the loss of its head's seal, as for a child on another shard. That is a new excuse, for a new kind of hold. |
+| The case of busy cores in `TestAStrainedHostStopsGuessesThatGoUnused` | **Weaker, on purpose.** The rule that it tested has changed. |
