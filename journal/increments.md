@@ -44,3 +44,25 @@ A shard sends at most one increment for each waiting call, and one for each `log
 
 Each shard has a folder of its own for them. It also lists that every 5 s, and deletes them in one request. A busy shard wrote about 15 heads a second on S3, and now writes one head and up to 100 increments.
 At S3's price of $5 for a million PUTs, that is up to $43 a day in place of $6. A shard is that busy only above 100 publishes a second, whose uploads cost more.
+
+## What it gained
+
+These are of `tidemark-lab bench --production` with 3 nodes and 4 shards, at 800 references a second on four cores of a busy machine. One commit was built with each change turned off. Each figure is the p50 of one run, in ms.
+
+| | A checkpoint, 20 ms away | An open | A checkpoint, like S3 | An open |
+|---|---|---|---|---|
+| Heads alone | 110, 127 | 54, 73 | 198 | 130 |
+| Increments | 95; earlier 93 | 46; 45 | 158 in a disturbed run; earlier 110 | 67; 44 |
+| With [intents](checking-beside-the-log.md#what-was-built) | Earlier 72 | 48 | 88 | 54 |
+| With the HEAD beside each increment | 117, 90 | 84, 61 | 103 | 66 |
+
+The machine's load swamps small differences: the adds alone took from 7 to 23 ms. On the store like S3, the log's PUTs rose from 0.08 to 0.3 for a reference. The nodes' CPU rose by up to 9%.
+
+At 8,000 a second on twelve cores, with the store 20 ms away, heads alone and all of bd35ae38 ran alternately. That machine's host was contended too, so each run has the seconds for which its cores waited.
+
+| | A checkpoint's p50, ms | Its p99 | Cores waited, s |
+|---|---|---|---|
+| Heads alone | 157, 208, 367 | 236, 692, 1,262 | 150, 231, 436 |
+| Increments and intents | 70, 185, 149 | 107, 330, 668 | 48, 312, 716 |
+
+So the target of 65 ms is not shown. The quietest run took 70, with 8 ms for each commit, and a quiet machine took 98 before. The rest is two round trips, three commits in a row, and the wait of 5 ms for an increment's turn.
