@@ -607,6 +607,7 @@ A head is now continued by [increments](increments.md), so a test that puts back
 | `TestAHeadThatLacksOnlyTheLastPublishDoesNotReplaceTheLastDisk`, `TestALogThatIsBehindAnotherBucketsRecordIsNotTakenForWhole`, `TestAnOldHeadDoesNotReplaceTheLastDisk`, `TestASalvageOfDisksGivesUpNoLastSnapshotThatABackupHas`, `TestASalvageTakesNoLogForWholeThatIsBehindItsOwnDisk`, and the users of `localtest.KeepHead` | The rollback puts back the increments of that moment too. Their checks are unchanged. |
 | `TestAShardThatCannotWriteItsHeadStopsNoOtherShardsSaves` | The store refuses that shard's increments too. |
 | `TestAShardWhoseHeadIsGoneSoonStopsAnswering` | It allowed answers for 2 s. `TestNothingIsAnsweredOnceTheHeadIsDeletedOrRolledBack` allows none, and `TestAShardThatCannotWriteItsHeadSoonStopsAnswering` has its case of a head that hangs. |
+| `TestARecoveryPausesWhateverFollows` | The last write that the bucket takes is the claim's head again, and not the end mark before it. |
 | `TestACopyRunsBesideTheOriginal` | It counts the heads that the copy tries to write, and had come to count their end marks too. It still needs both heads. |
 | The torture's rule `P4 own keys only` | It allows the DELETE of this repository's increments, by their exact form, unless a copy of the cluster sends it. |
 | `TestADeleteIsDatedFromBeforeTheLastOwnershipRecord` | An increment does not count as a record, which keeps it as strict. |

@@ -78,7 +78,7 @@ func TestARecoveryPausesWhateverFollows(t *testing.T) {
 			http.Error(reply, "down", http.StatusServiceUnavailable)
 			return
 		}
-		if req.Method == http.MethodPut && strings.Contains(req.URL.Path, "/owners/") && lastWrite.Swap(false) {
+		if req.Method == http.MethodPut && strings.HasSuffix(req.URL.Path, "/owners/0") && lastWrite.Swap(false) {
 			recordsDown.Store(true)
 		}
 		store.ServeHTTP(reply, req)
