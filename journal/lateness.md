@@ -43,6 +43,8 @@ A pin that fails slowly for two minutes causes under twelve, where it caused 64.
 
 A standing question to a second node, which answers when the first has failed, would need no probes at all. It was not built: only the host can see that its own path is cut, and a relay that leads nothing is missed by its peers only after 2 s.
 
+**I had counted on pings to notice a frozen node without credit.** But a node that froze before the host connected has no connection to ping, and `recover` then waited 30 s for three of them. Such a node is now probed for free if it has never been heard, or has been silent for 3.3 s of the call.
+
 **Fewer probes showed a bug.** A host puts no new layers on a shard whose leader it takes for down, and so never found that it was back. Stray probes had hidden that.
 
 ## Elections and handovers

@@ -218,3 +218,25 @@ func TestTheFirstAnswerAfterAStallCutsNoOtherAttempt(t *testing.T) {
 		t.Errorf("a node that stayed silent afterwards had its attempt cut by %v", cut)
 	}
 }
+
+// A frozen node accepts connections, but none becomes multiplexed, and so none is pinged.
+func TestANodeThatNoPingWatchesIsProbedWithoutCredit(t *testing.T) {
+	now := time.Now()
+	r := routerOf(3)
+	r.probeCredit = probeCredit{spent: mostProbeDebt, earned: now}
+	for name, c := range map[string]struct {
+		heard             time.Time
+		multiplexed, want bool
+	}{
+		"it has never answered":  {time.Time{}, false, true},
+		"it has long been quiet": {now.Add(-2 * unheardFor), false, true},
+		"it has just answered":   {now.Add(-time.Second), false, false},
+		"pings watch it":         {time.Time{}, true, false},
+	} {
+		a := &attempt{node: &node{heard: c.heard}, started: now.Add(-firstTimeout)}
+		a.multiplexed.Store(c.multiplexed)
+		if got := r.mayProbe(a, now); got != c.want {
+			t.Errorf("if %s, it may be probed: %v", name, got)
+		}
+	}
+}

@@ -34,6 +34,9 @@ const (
 	// doubles the limit for the next attempt.
 	firstTimeout = 4 * time.Second
 
+	// A plain call may have a probe with no credit once it is this old, which is just before it would time out.
+	unheardFor = firstTimeout - frozenAfter - 2*tick
+
 	probeTimeout = 3 * time.Second
 	refreshEvery = 30 * time.Second
 )
@@ -84,7 +87,7 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 				stalled = n
 				waited = age
 			}
-			if now.Sub(n.probed) >= probeGap(waited) && (n.down || r.probeCredit.isLeft(now)) {
+			if now.Sub(n.probed) >= probeGap(waited) && r.mayProbe(a, now) {
 				r.probe(n, now, !n.down)
 			}
 		}
@@ -104,6 +107,15 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 		}
 	}
 	return stalled, waited
+}
+
+// mayProbe needs credit, unless nothing else would show that the attempt's node is frozen. A plain call has
+// no pings, so its node is probed if it has never been heard, or not during unheardFor of the call.
+func (r *Router) mayProbe(a *attempt, now time.Time) bool {
+	n := a.node
+	isUnheard := n.heard.IsZero() || min(now.Sub(n.heard), now.Sub(a.started)) > unheardFor
+	isUnwatched := isUnheard && !a.multiplexed.Load()
+	return n.down || isUnwatched || r.probeCredit.isLeft(now)
 }
 
 // hasStalled reports whether an attempt is late, and its node has served no other call lately either. A node
