@@ -78,3 +78,8 @@ An agent that stops with no volumes returns its ticket, lists its holds, and if 
 
 - An empty machine that loses its power is still reported as silent. It has a ticket, which only its own answer or a fence can end.
 - Enrolment outside Kubernetes, with a token that an admin makes.
+
+## A close that outlived its caller
+
+A suspension's close goes on for a minute without its caller, because a preStop hook may die with the VMM. At first that held for a volume with no VM too.
+A `suspend --ttl` that had timed out beside another program then closed the volume later, on a snapshot that expires. An old bug's script noticed that the volume was gone. The close now outlives its caller only if there was a VMM to end.

@@ -46,13 +46,16 @@ func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeReq
 	}
 	req.Id = v.ID()
 	req.Last = true
+	hasVMM := a.controlOf(v, req) != nil
 	snapshot, err := a.saveUnlessCutOff(ctx, v, req)
 	if err != nil {
 		return nil, err
 	}
-	// The caller may have died with the VMM, as a container's preStop hook does. Its sandbox must still become free.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
-	defer cancel()
+	if hasVMM { // The caller may have died with it, as a container's preStop hook does. Its sandbox must still become free.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+		defer cancel()
+	}
 	var closed *api.CloseVolumeResponse
 	for range exitTries {
 		closed, err = a.closeNamed(ctx, v.Name(), &api.CloseVolumeRequest{Id: v.ID()}, snapshot)
