@@ -55,7 +55,7 @@ type Sandbox struct {
 	Undeletions        uint64            `protobuf:"varint,70,opt,name=undeletions,proto3" json:"undeletions,omitempty"`                                                                // how often it, or one of its checkpoints, has come back from the trash
 	Labels             map[string]string `protobuf:"bytes,65,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as it was created with
 	Parent             string            `protobuf:"bytes,66,opt,name=parent,proto3" json:"parent,omitempty"`                                                                           // the ID of the sandbox from which it was forked, which may be gone; empty if it was made from a snapshot
-	// The stored size of the layers that its head has beyond those of its source. Only GetSandbox and ListSandboxes set it.
+	// The stored size of the layers that its head has beyond those of its source.
 	OwnBytes      int64 `protobuf:"varint,67,opt,name=own_bytes,json=ownBytes,proto3" json:"own_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -171,7 +171,7 @@ func showSandbox(tx *catalog.Tx, box schema.Sandbox, err error) (*api.Sandbox, e
 		return nil, err
 	}
 	tx.RestsOn(box.Stamp)
-	return sizedSandboxReply(&tx.View, box), nil
+	return sandboxReply(&tx.View, box), nil
 }
 
 // ListShardSandboxes lists a namespace's sandboxes on this shard.
@@ -195,7 +195,7 @@ func (sb Sandboxes) ListShardSandboxes(ctx context.Context, shardReq *api.ListSh
 			reply.NextPageToken = fmt.Sprintf("%d.%s", next.Serial, next.Own)
 		}
 		for _, box := range page {
-			reply.Sandboxes = append(reply.Sandboxes, sb.withWriterHost(sizedSandboxReply(view.View, box)))
+			reply.Sandboxes = append(reply.Sandboxes, sb.withWriterHost(sandboxReply(view.View, box)))
 		}
 		return reply, nil
 	})
@@ -248,7 +248,8 @@ func sandboxReply(v *schema.View, box schema.Sandbox) *api.Sandbox {
 		return &api.Sandbox{Id: box.ID.String(), Deleted: true}
 	}
 	reply := &api.Sandbox{
-		Id: box.ID.String(), Name: box.Name.String(), Namespace: box.Name.Namespace,
+		OwnBytes: sandbox.OwnBytes(v, box),
+		Id:       box.ID.String(), Name: box.Name.String(), Namespace: box.Name.Namespace,
 		Generation: box.Generation, Sequence: box.Sequence, Undeletions: box.Undeletions,
 		CreatedUnixMs: box.Created, ExpiresUnixMs: box.Expires, ExpiryVersion: box.ExpiryVersion,
 		Deleted: box.Stage != schema.SandboxLive, TrashedUntilUnixMs: box.TrashedUntil, DeletedUnixMs: box.TrashedSince,

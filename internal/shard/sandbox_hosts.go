@@ -79,7 +79,7 @@ func (sb Sandboxes) findPlaced(view catalog.Committed, req *api.ListSandboxesReq
 		}
 		writer, _ := ids.ParseHolder(box.Writer) // The catalog has written it.
 		if host, known := sb.s.KnownHosts.Known(writer.Number); !known || isOnHost(host, req.Host) {
-			found = append(found, placedSandbox{sizedSandboxReply(view.View, box), box.ID.Serial, writer.Number})
+			found = append(found, placedSandbox{sandboxReply(view.View, box), box.ID.Serial, writer.Number})
 		}
 	}
 	return found, next

@@ -25,12 +25,6 @@ func (f *form) sandboxFilter(req *api.ListSandboxesRequest) sandbox.Filter {
 	return sandbox.Filter{Labels: f.sandboxLabels(req.GetLabels()), Parent: optional(f, "parent", req.GetParent(), ids.ParseSandbox)}
 }
 
-func sizedSandboxReply(v *schema.View, box schema.Sandbox) *api.Sandbox {
-	reply := sandboxReply(v, box)
-	reply.OwnBytes = sandbox.OwnBytes(v, box)
-	return reply
-}
-
 func showLabelsAndParent(reply *api.Sandbox, box schema.Sandbox) {
 	if box.Parent.Serial != 0 {
 		reply.Parent = box.Parent.String()

@@ -1928,7 +1928,7 @@ export interface Sandbox {
   labels: Record<string, string>;
   /** the ID of the sandbox from which it was forked, which may be gone; empty if it was made from a snapshot */
   parent: string;
-  /** The stored size of the layers that its head has beyond those of its source. Only GetSandbox and ListSandboxes set it. */
+  /** The stored size of the layers that its head has beyond those of its source. */
   ownBytes: number;
 }
 

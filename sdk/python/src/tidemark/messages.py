@@ -2070,7 +2070,7 @@ class Sandbox:
     parent: str = ""
     """the ID of the sandbox from which it was forked, which may be gone; empty if it was made from a snapshot"""
     own_bytes: int = 0
-    """The stored size of the layers that its head has beyond those of its source. Only GetSandbox and ListSandboxes set it."""
+    """The stored size of the layers that its head has beyond those of its source."""
 
 
 @dataclass(frozen=True, kw_only=True)
