@@ -663,3 +663,22 @@ A model that wrote none of them read these diffs. Its verdicts are **model-label
 | The torture's copy counts only its writes of heads | **A little weaker.** It leaves out increments too, where only end marks needed that. |
 | The simulation's salvage checker reads a hold's head | Right. It also no longer requires a hold on a link to outlast the loss of its head's seal, as for a child on another shard. That is a new excuse, for a new kind of hold. |
 | The case of busy cores in `TestAStrainedHostStopsGuessesThatGoUnused` | **Weaker, on purpose.** The rule that it tested has changed. |
+
+## The last changes since be214747
+
+A model that wrote none of them read these up to d8063ede. Its verdicts are **model-labelled**, and it ran nothing for them.
+
+| Change | Verdict |
+|---|---|
+| `TestTheRouteOfABatchableCallAddsNoStep` | **A little weaker.** It exempts two more routes. Their reasons hold today, but a check that is added to either would go unnoticed. |
+| `TestATokenThatNamesAShard` | As strict. It pins layers, since such a token now routes a snapshot's pin. `hot_snapshot_test.go` has that pin's mismatch. |
+| `TestRelativesDecodeAChunkOnce` | Gone with its mechanism. **Its successor checks less:** who claims a page, and not the bytes that eight relatives fetch. |
+| `TestManyFaultsInARegionHaveAllOfItPushed` | The same assertions. It no longer covers faults that go upwards. |
+| `TestInsight/Metrics`, `TestARecoveryPausesWhateverFollows` | As strict. Only their set-ups have changed. |
+| The two that replace `TestAShardWhoseHeadIsGoneSoonStopsAnswering`, which is younger than be214747 | Stricter for a head that is gone or old. **A little weaker** for writes that hang: 2.1 s in place of 2 s, and the head is no longer gone as well. |
+| The tests of chairs, committees and comparisons, and `unchecked_sums_test.go` | Stricter. They add five cases, and lose no assertion. |
+| The promise check allows deletions under `/next/` | Needed, and as loose as for `/log/`. Unlike the torture's rule, it takes any key with that folder. A head is still forbidden. |
+| It ignores deletions in a mirror before the promotion | No older configuration is affected. It ignores those of `mirror promote` too, so only the final read-back would show a wrong one. |
+| It treats `FenceHost` as it does `FenceHosts` | Stricter. A refused fence no longer excuses a lost hold. The clause about a fence that waits matches no message in the product's source. |
+| Seals, for a layer that only a copy has (I15) | No new way was found. Each bucket of a seal still gets a beacon that a majority must find, and all its chairs must agree. |
+| Seals, for a checksum that no probe vouches for | Each path has a probe or fails. **But a busy node now takes its chair's probe for its own.** If the nodes reach one bucket through different gateways, and only the node's stops checking, wrong bytes could be sealed until that node next probes. At be214747 it probed for each batch. The new test gives all nodes one address. |
