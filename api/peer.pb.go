@@ -2541,10 +2541,10 @@ func (x *WitnessRequest) GetBuckets() []uint32 {
 type WitnessResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
-	// From a chair: the objects' buckets have refused wrong bytes since the call began.
-	ChecksumsChecked bool `protobuf:"varint,2,opt,name=checksums_checked,json=checksumsChecked,proto3" json:"checksums_checked,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From a chair, if the objects' buckets have refused wrong bytes since the call began: a digest of its addresses for them.
+	ProbedAt      uint64 `protobuf:"fixed64,3,opt,name=probed_at,json=probedAt,proto3" json:"probed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessResponse) Reset() {
@@ -2584,11 +2584,11 @@ func (x *WitnessResponse) GetFound() bool {
 	return false
 }
 
-func (x *WitnessResponse) GetChecksumsChecked() bool {
+func (x *WitnessResponse) GetProbedAt() uint64 {
 	if x != nil {
-		return x.ChecksumsChecked
+		return x.ProbedAt
 	}
-	return false
+	return 0
 }
 
 // Reads the references of some layers. For a layer of another shard, it reads those of this shard's
@@ -6026,10 +6026,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06record\x18\x03 \x01(\x04R\x06record\x12\x19\n" +
 	"\bas_chair\x18\x04 \x01(\bR\aasChair\x12\x18\n" +
-	"\abuckets\x18\x05 \x03(\rR\abuckets\"T\n" +
+	"\abuckets\x18\x05 \x03(\rR\abuckets\"D\n" +
 	"\x0fWitnessResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x01(\bR\x05found\x12+\n" +
-	"\x11checksums_checked\x18\x02 \x01(\bR\x10checksumsChecked\"_\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1b\n" +
+	"\tprobed_at\x18\x03 \x01(\x06R\bprobedAt\"_\n" +
 	"\x15ReadReferencesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06layers\x18\x02 \x03(\tR\x06layers\x12\x18\n" +

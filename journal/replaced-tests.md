@@ -681,4 +681,4 @@ A model that wrote none of them read these up to d8063ede. Its verdicts are **mo
 | It ignores deletions in a mirror before the promotion | No older configuration is affected. It ignores those of `mirror promote` too, so only the final read-back would show a wrong one. |
 | It treats `FenceHost` as it does `FenceHosts` | Stricter. A refused fence no longer excuses a lost hold. The clause about a fence that waits matches no message in the product's source. |
 | Seals, for a layer that only a copy has (I15) | No new way was found. Each bucket of a seal still gets a beacon that a majority must find, and all its chairs must agree. |
-| Seals, for a checksum that no probe vouches for | Each path has a probe or fails. **But a busy node now takes its chair's probe for its own.** If the nodes reach one bucket through different gateways, and only the node's stops checking, wrong bytes could be sealed until that node next probes. At be214747 it probed for each batch. The new test gives all nodes one address. |
+| Seals, for a checksum that no probe vouches for | Each path has a probe or fails. **But a busy node now takes its chair's probe for its own.** If the nodes reach one bucket through different gateways, and only the node's stops checking, wrong bytes could be sealed until that node next probes. At be214747 it probed for each batch. The new test gives all nodes one address. [That has since been fixed](the-committees-chair.md#several-chairs), with a test. |

@@ -72,6 +72,9 @@ And the stores got 6,000 PUTs a second that were no layers, nearly all of them c
 | No witness is late before the node's own look has ended. | On a store that is slow for everybody, all repeated questions. |
 | A large majority has spare voters from the start, and asks two more for each that is late. | It had asked all peers if one was late. |
 
+A reader (a model) found that the shared probe had given something up. Hosts upload through the leader's address, which may be another gateway than the chair's.
+So a chair's probe now counts only for a node with the same addresses. Any other sends its own afterwards, which takes one more round trip.
+
 A repository with one bucket still has one chair, which sends a third of its seals' HEADs.
 
 ### One slow chair

@@ -53,17 +53,23 @@ func TestAChecksumThatTheStoreHasNotCheckedSealsNothing(t *testing.T) {
 	w.wantWrongBytesUnsealed()
 }
 
-// startStoppable starts a cluster whose store echoes checksums while a flag is set.
-func startStoppable(t *testing.T, nodes int, stopped *atomic.Bool) *world {
+// startStoppable starts a cluster whose store echoes checksums while a flag is set. If the
+// nodes have a gateway each, only those do so through which a layer has come meanwhile.
+func startStoppable(t *testing.T, nodes int, gatewayEach bool, stopped *atomic.Bool) *world {
 	var url string
 	return enter(t, localtest.Start(t, local.Options{Nodes: nodes, Shards: 1, Configure: func(_ int, c *config.Node) {
-		if url == "" {
+		if url == "" || gatewayEach {
 			bucket, err := s3.New(c.Stores[0])
 			check(t, err)
 			tap := echoingTap(bucket, c.Stores[0].Bucket)
 			echo := tap.Request
+			var faulty atomic.Bool
+			faulty.Store(!gatewayEach)
 			tap.Request = func(w http.ResponseWriter, r *http.Request, store http.Handler) {
-				if stopped.Load() {
+				if stopped.Load() && r.Method == http.MethodPut && strings.Contains(r.URL.Path, s3.LayersPrefix) {
+					faulty.Store(true)
+				}
+				if stopped.Load() && faulty.Load() {
 					echo(w, r, store)
 				} else {
 					store.ServeHTTP(w, r)
@@ -78,7 +84,7 @@ func startStoppable(t *testing.T, nodes int, stopped *atomic.Bool) *world {
 func TestAStoreThatStopsCheckingChecksumsSealsNothingWrong(t *testing.T) {
 	t.Parallel()
 	var stopped atomic.Bool
-	w := startStoppable(t, 1, &stopped)
+	w := startStoppable(t, 1, false, &stopped)
 	w.publish("", 1)
 	stopped.Store(true)
 	w.wantWrongBytesUnsealed()
@@ -87,8 +93,17 @@ func TestAStoreThatStopsCheckingChecksumsSealsNothingWrong(t *testing.T) {
 // A busy node of a large cluster leaves the probe to its chair.
 func TestAChairNoticesThatTheStoreHasStoppedCheckingChecksums(t *testing.T) {
 	t.Parallel()
+	wantNothingWrongSealedWhileBusy(t, false)
+}
+
+func TestAChairsProbeDoesNotVouchForAnotherGateway(t *testing.T) {
+	t.Parallel()
+	wantNothingWrongSealedWhileBusy(t, true)
+}
+
+func wantNothingWrongSealedWhileBusy(t *testing.T, gatewayEach bool) {
 	var stopped atomic.Bool
-	w := startStoppable(t, 8, &stopped)
+	w := startStoppable(t, 8, gatewayEach, &stopped)
 	w.publish("", 1)
 	stopped.Store(true)
 	wrong := w.uploadWrongBytes()

@@ -33,7 +33,7 @@ func (c calls) Witness(ctx context.Context, req *api.WitnessRequest) (*api.Witne
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
-	return &api.WitnessResponse{Found: answer.Found, ChecksumsChecked: answer.ChecksumsChecked}, nil
+	return &api.WitnessResponse{Found: answer.Found, ProbedAt: answer.ProbedAt}, nil
 }
 
 func convert[To, From int | uint32](numbers []From) []To {
@@ -123,7 +123,7 @@ func (p *bucketPeers) Witness(ctx context.Context, url string, sought store.Soug
 
 func (p *bucketPeers) Chair(ctx context.Context, url string, keys []string) (store.Vouched, error) {
 	reply, err := p.router.peer(url).Witness(ctx, &api.WitnessRequest{Keys: keys, AsChair: true})
-	return store.Vouched{Found: reply.GetFound(), ChecksumsChecked: reply.GetChecksumsChecked()}, busyIfOverloaded(err)
+	return store.Vouched{Found: reply.GetFound(), ProbedAt: reply.GetProbedAt()}, busyIfOverloaded(err)
 }
 
 func busyIfOverloaded(err error) error {

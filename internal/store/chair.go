@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"slices"
 	"time"
 
@@ -43,14 +44,30 @@ func (l *Layers) Chair(ctx context.Context, keys []string) (Vouched, error) {
 	if errors.Is(err, s3.ErrMissing) && !errors.Is(err, beacon.ErrUnwritten) {
 		return Vouched{}, nil
 	}
-	return Vouched{Found: err == nil, ChecksumsChecked: checked}, err
+	vouched := Vouched{Found: err == nil}
+	if checked {
+		vouched.ProbedAt = l.addresses()
+	}
+	return vouched, err
 }
 
 // Vouched is a chair's answer.
 type Vouched struct {
 	Found bool
-	// ChecksumsChecked says that the objects' buckets have refused wrong bytes since the question came.
-	ChecksumsChecked bool
+	// ProbedAt is 0 unless the objects' buckets have refused wrong bytes since the question came. It then has the chair's addresses.
+	// Hosts upload to those of the node that has signed their URLs, so a probe through another gateway shows nothing.
+	ProbedAt uint64
+}
+
+// addresses returns a digest of this node's addresses for its buckets.
+func (l *Layers) addresses() uint64 {
+	digest := fnv.New64a()
+	for _, g := range l.guards {
+		if bucket, isS3 := g.client(); isS3 {
+			fmt.Fprintln(digest, bucket.Address())
+		}
+	}
+	return digest.Sum64()
 }
 
 func (l *Layers) claimOn(keys []string, look func() error) beacon.Claim {

@@ -227,6 +227,6 @@ func (w *witnesses) askChair(ctx context.Context, url string, keys []string) (an
 	} else {
 		vouched, answer.err = w.peers.Chair(ctx, url, keys)
 	}
-	answer.found, answer.checksumsChecked = vouched.Found, vouched.ChecksumsChecked
+	answer.found, answer.checksumsChecked = vouched.Found, vouched.ProbedAt == w.layers.addresses()
 	return answer
 }

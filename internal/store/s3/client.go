@@ -110,6 +110,9 @@ func newOneOf(c config.Store, buckets int) (Bucket, error) {
 	return s, nil
 }
 
+// Address returns the store's URL and the bucket's name.
+func (s *Client) Address() string { return s.where }
+
 // signer returns the presigner of the present credentials.
 func (s *Client) signer() (*presigner, error) {
 	present, err := s.credentials.get()
