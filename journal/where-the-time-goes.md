@@ -210,3 +210,28 @@ No answer was wrong. It cost 117 core-hours. [The report](runs/results/sixty-282
 - The forty nodes that lead nothing take about a core each, which is over a third of the CPU for a reference.
 
 This catalog is a thousandth of the target's, and the steps are a thirtieth of its ten minutes. These machines were also much quieter than those of 0.3's run, so the two runs are no pair.
+
+## One quiet machine, after increments and intents
+
+A 32-core machine that ran nothing else took three alternating runs each of be214747 (old) and d8063ede (new), in three shapes.
+
+```sh
+tidemark-lab bench --production --large-bucket=false --layers 100000 --working-set 15000 --rate 8000 \
+    --warmup 6s --duration 8s --node-cores 0-11 --shards 4 --nodes 3  # or --nodes 7, or --nodes 3 --store-like s3
+```
+
+| Median, and range | Old, 3 nodes | New | Old, 7 nodes | New | Old, like S3 | New | Target |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| A hold's p99, ms | 63 (63–66) | 38 (16–59) | 89 (68–110) | 19 (19–68) | 159 (156–169) | 22 (20–27) | 20 |
+| An open's hold, p99, ms | | 59 (23–65) | | 27 (26–85) | | 24 (23–31) | 20 |
+| An add's p99, ms | 12 (12–18) | 35 (12–45) | 29 (17–42) | 15 (14–52) | 13 (12–19) | 14 (13–19) | 20 |
+| A checkpoint's p50, ms | 100 (99–101) | 70 (67–73) | 108 (103–121) | 68 (67–70) | 186 (184–191) | 85 (85–87) | 65 |
+| Its p99 | 130 (127–141) | 136 (78–155) | 174 (137–221) | 83 (81–187) | 352 (330–356) | 220 (187–245) | |
+| A fork and its open, p50, ms | 54 (54–55) | 50 (46–53) | 61 (57–71) | 48 (47–51) | 127 (123–128) | 55 (54–56) | 60 |
+| The nodes' µs for a reference | 720 (716–735) | 771 (726–787) | 995 (987–999) | 969 (915–976) | 652 (639–686) | 758 (681–758) | 320 |
+| Runs that held the rate | 0 | 2 | 0 | 2 | 0 | 2 | 3 |
+
+- Holding the rate allows a p99 of 50 ms, not 20. Every old run missed that for holds. The new misses were a hold's p99 of 59 ms (3 nodes), a hold's of 68 with an add's of 52 (7 nodes), and a backlog that grew by 1.3 s of work (like S3).
+- The new harness times an open's hold to its early hold, and the old one to the open's answer.
+- With three nodes the medians of an add's p99, a checkpoint's p99 and the CPU got worse, and so did the CPU with the store like S3. No run met the target for an open's hold, a checkpoint or the CPU.
+- Four of the six runs lost much CPU to the host: the cores waited 8, 88 and 49 s in the old runs, and 3, 83 and 50 s in the new. These are totals over the three shapes, so they do not show which shape was hit. In the first new run all shapes held the rate, with a hold's p99 of 16, 19 and 22 ms.
