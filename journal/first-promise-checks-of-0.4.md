@@ -120,3 +120,8 @@ A fork of such a capture takes no grant, so under grants it is refused. The call
 In `boxupgrade`, an agent was killed during an open with a grant, and the repeat was told that the grant had been used. Nothing was lost. A kill between the image's record and the volume's gave the same refusal in a test, and that is fixed. The run has not been repeated since.
 
 **Nine nodes still stall the gateway with no fault.** With several chairs, the same 40 s had 9 HEADs for each uploaded layer, and at least 369 of 5,379 calls timed out. The machine's load average was 122 then, so only the count of HEADs compares with the first run.
+
+## The old bugs' scripts, after the redesigns
+
+At d8063ede, 93 of the 99 scripts for losses, wrong answers and holes passed. Two show the open bugs `one-token-on-two-shards` and `false-merge-passes-the-quota`, and three need a real Firecracker, which was not there.
+The last found [a close that outlived its caller](kubernetes.md#a-close-that-outlived-its-caller), and passes since that fix.
