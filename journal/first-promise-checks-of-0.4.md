@@ -123,5 +123,5 @@ In `boxupgrade`, an agent was killed during an open with a grant, and the repeat
 
 ## The old bugs' scripts, after the redesigns
 
-At d8063ede, 93 of the 99 scripts for losses, wrong answers and holes passed. Two show the open bugs `one-token-on-two-shards` and `false-merge-passes-the-quota`, and three need a real Firecracker, which was not there.
+At d8063ede, 93 of the 99 scripts for losses, wrong answers and holes passed. Two show the open bugs `one-token-on-two-shards` and `S6`, and three need a real Firecracker, which was not there.
 The last found [a close that outlived its caller](kubernetes.md#a-close-that-outlived-its-caller), and passes since that fix.
