@@ -682,3 +682,9 @@ A model that wrote none of them read these up to d8063ede. Its verdicts are **mo
 | It treats `FenceHost` as it does `FenceHosts` | Stricter. A refused fence no longer excuses a lost hold. The clause about a fence that waits matches no message in the product's source. |
 | Seals, for a layer that only a copy has (I15) | No new way was found. Each bucket of a seal still gets a beacon that a majority must find, and all its chairs must agree. |
 | Seals, for a checksum that no probe vouches for | Each path has a probe or fails. **But a busy node now takes its chair's probe for its own.** If the nodes reach one bucket through different gateways, and only the node's stops checking, wrong bytes could be sealed until that node next probes. At be214747 it probed for each batch. The new test gives all nodes one address. [That has since been fixed](the-committees-chair.md#several-chairs), with a test. |
+
+## A copy that saw its original's increments
+
+`TestACopyRunsBesideTheOriginal` failed once in CI, with no violation: the copy had tried to write one of its two records, and the test demands both. It shows the copy old records, so that only its failed writes can stop it.
+By reading, increments had spoilt that in two ways. The copy could list the original's later ones, and then gave up with no write. Or its end mark met one, and that write was not counted. The run's logs were not kept, so neither is shown.
+The stale view now hides increments too, and a shard counts once it has tried any write of its head or its chain. The assertions are unchanged.

@@ -49,7 +49,7 @@ func (f *fault) clone() {
 		return
 	}
 	defer ns.close()
-	writes := &recordWrites{paths: map[string]bool{}}
+	writes := &recordWrites{tried: map[string]bool{}}
 	for url, front := range fronts {
 		listener, err := ns.listen(hostOf(url))
 		f.check(err)
@@ -106,15 +106,16 @@ func (f *fault) keepCondemned() (allowDeletes func()) {
 // recordWrites notes which ownership records the copy has tried to write.
 type recordWrites struct {
 	mu    sync.Mutex
-	paths map[string]bool
+	tried map[string]bool // by shard
 }
 
 func (w *recordWrites) watch(store http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
-		isEndMark := strings.Contains(r.URL.Path, "/next/") // A claim writes one before the head.
-		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/owners/") && !isEndMark {
+		// A claim writes an end mark before the head, and stops there if an increment has that place.
+		if _, rest, isRecord := strings.Cut(r.URL.Path, "/owners/"); r.Method == http.MethodPut && isRecord {
+			shard, _, _ := strings.Cut(rest, "/")
 			w.mu.Lock()
-			w.paths[r.URL.Path] = true
+			w.tried[shard] = true
 			w.mu.Unlock()
 		}
 		store.ServeHTTP(response, r)
@@ -125,7 +126,7 @@ func (w *recordWrites) watch(store http.Handler) http.Handler {
 func (w *recordWrites) shards() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.paths)
+	return len(w.tried)
 }
 
 func (p *process) copyDir() string { return p.Dir + ".copy" }

@@ -93,7 +93,7 @@ func (s store) presentRecords() map[string]*reply {
 
 // FrontsForCopy returns the stores' proxies for a copy of the cluster, by their
 // URLs. They record its DELETEs as the copy's. If stale is set, they show it the
-// ownership records as they are now, for ever, so only its failed writes can stop it.
+// ownership records as they are now, for ever, and no increments, so only its failed writes can stop it.
 // They always show it the member lists as they are now, or a move of the original would keep the
 // copy at the start gate, and nothing else would be tested.
 func (n *Network) FrontsForCopy(stale bool) map[string]http.Handler {
@@ -103,7 +103,7 @@ func (n *Network) FrontsForCopy(stale bool) map[string]http.Handler {
 	fronts := map[string]http.Handler{}
 	for url, s := range stores {
 		s.caller = history.Copy
-		s.oldRecords = s.presentRecords()
+		s.oldRecords, s.hidesIncrements = s.presentRecords(), stale
 		if !stale {
 			maps.DeleteFunc(s.oldRecords, func(key string, _ *reply) bool { return !isMemberList(key) })
 		}

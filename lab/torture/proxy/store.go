@@ -31,6 +31,8 @@ type store struct {
 	// These are set only for a copy of the cluster.
 	caller     string
 	oldRecords map[string]*reply
+	// hidesIncrements leaves the logs' increments out of listings, since they would show that those records are old.
+	hidesIncrements bool
 }
 
 // FrontStore puts a proxy before the store at an address, and returns its
@@ -91,6 +93,9 @@ func (s store) write(ctx context.Context, m message, late, loseReply MessageFaul
 }
 
 func (s store) list(ctx context.Context, m message) *reply {
+	if s.hidesIncrements && strings.Contains(m.URL.Query().Get("prefix"), "/next/owners/") {
+		return &reply{status: http.StatusOK, body: []byte("<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")}
+	}
 	if s.happens(ShortListing) {
 		query := m.URL.Query()
 		query.Set("max-keys", "2")
