@@ -125,3 +125,14 @@ In `boxupgrade`, an agent was killed during an open with a grant, and the repeat
 
 At d8063ede, 93 of the 99 scripts for losses, wrong answers and holes passed. Two show the open bugs `one-token-on-two-shards` and `S6`, and three need a real Firecracker, which was not there.
 The last found [a close that outlived its caller](kubernetes.md#a-close-that-outlived-its-caller), and passes since that fix.
+
+## The checks after the redesigns
+
+Models that wrote none of the code ran these, for 150 s each. Every configuration held, and each gave a verdict.
+
+| Commit | Seed | Configurations |
+|---|--:|---|
+| 84c53ea5 | 120 | mirror, sudden, earlyopens, distantsalvages, branchdisasters, capturedisasters, tickets, wakes, upgrade, nine, boxupgrade, losses, buckets, copies, distant, branches, relatives, tracked, peers, secure, postgres, racks, strain |
+| 21c9a282, two small changes later | 121 | nine, buckets, losses, sudden |
+
+The first shared its machine with other tests, and `mirror` took ten minutes for no known reason.

@@ -74,6 +74,7 @@ And the stores got 6,000 PUTs a second that were no layers, nearly all of them c
 
 A reader (a model) found that the shared probe had given something up. Hosts upload through the leader's address, which may be another gateway than the chair's.
 So a chair's probe now counts only for a node with the same addresses. Any other sends its own afterwards, which takes one more round trip.
+One URL that leads different nodes to different gateways still counts as the same, as it does for the hosts.
 
 A repository with one bucket still has one chair, which sends a third of its seals' HEADs.
 
