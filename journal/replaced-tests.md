@@ -687,4 +687,5 @@ A model that wrote none of them read these up to d8063ede. Its verdicts are **mo
 
 `TestACopyRunsBesideTheOriginal` failed once in CI, with no violation: the copy had tried to write one of its two records, and the test demands both. It shows the copy old records, so that only its failed writes can stop it.
 By reading, increments had spoilt that in two ways. The copy could list the original's later ones, and then gave up with no write. Or its end mark met one, and that write was not counted. The run's logs were not kept, so neither is shown.
-The stale view now hides increments too, and a shard counts once it has tried any write of its head or its chain. The assertions are unchanged.
+The stale view now hides increments too, and feigns success for end marks. The assertions are unchanged.
+A first version counted a refused end mark as a try. A reader (a model) found that weaker, since the head's condition then went untested, and proposed the feigned success.

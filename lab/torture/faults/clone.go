@@ -49,7 +49,7 @@ func (f *fault) clone() {
 		return
 	}
 	defer ns.close()
-	writes := &recordWrites{tried: map[string]bool{}}
+	writes := &recordWrites{paths: map[string]bool{}}
 	for url, front := range fronts {
 		listener, err := ns.listen(hostOf(url))
 		f.check(err)
@@ -106,16 +106,15 @@ func (f *fault) keepCondemned() (allowDeletes func()) {
 // recordWrites notes which ownership records the copy has tried to write.
 type recordWrites struct {
 	mu    sync.Mutex
-	tried map[string]bool // by shard
+	paths map[string]bool
 }
 
 func (w *recordWrites) watch(store http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
-		// A claim writes an end mark before the head, and stops there if an increment has that place.
-		if _, rest, isRecord := strings.Cut(r.URL.Path, "/owners/"); r.Method == http.MethodPut && isRecord {
-			shard, _, _ := strings.Cut(rest, "/")
+		isEndMark := strings.Contains(r.URL.Path, "/next/") // A claim writes one before the head.
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/owners/") && !isEndMark {
 			w.mu.Lock()
-			w.tried[shard] = true
+			w.paths[r.URL.Path] = true
 			w.mu.Unlock()
 		}
 		store.ServeHTTP(response, r)
@@ -126,7 +125,7 @@ func (w *recordWrites) watch(store http.Handler) http.Handler {
 func (w *recordWrites) shards() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.tried)
+	return len(w.paths)
 }
 
 func (p *process) copyDir() string { return p.Dir + ".copy" }

@@ -32,6 +32,7 @@ type store struct {
 	caller     string
 	oldRecords map[string]*reply
 	// hidesIncrements leaves the logs' increments out of listings, since they would show that those records are old.
+	// It also feigns success for end marks, so that only the head's condition can stop a claim.
 	hidesIncrements bool
 }
 
@@ -58,6 +59,8 @@ func (s store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		answer = s.delete(r.Context(), m, batch{Objects: []entry{{Key: key}}})
 	case s.happens(SlowDown):
 		answer = slowDown()
+	case r.Method == http.MethodPut && s.hidesIncrements && strings.Contains(key, "/next/owners/"):
+		answer = &reply{status: http.StatusOK, header: http.Header{"Etag": {`"0"`}}}
 	case r.Method == http.MethodPut:
 		answer = s.write(r.Context(), m, LatePut, LosePutReply)
 	case r.Method == http.MethodGet && query.Has("list-type"):
