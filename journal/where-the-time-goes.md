@@ -235,3 +235,8 @@ tidemark-lab bench --production --large-bucket=false --layers 100000 --working-s
 - The new harness times an open's hold to its early hold, and the old one to the open's answer.
 - With three nodes the medians of an add's p99, a checkpoint's p99 and the CPU got worse, and so did the CPU with the store like S3. No run met the target for an open's hold, a checkpoint or the CPU.
 - Four of the six runs lost much CPU to the host: the cores waited 8, 88 and 49 s in the old runs, and 3, 83 and 50 s in the new. These are totals over the three shapes, so they do not show which shape was hit. In the first new run all shapes held the rate, with a hold's p99 of 16, 19 and 22 ms.
+
+## The question for a fifth of the full size
+
+What does a node with 100 million layers spend its start on, and what do marks, checkpoints and bases of that size cost beside the load? One machine has the memory for only three such nodes, and its disk and cores are not theirs.
+A fifth of the target gives each node the same rows and the same rate: twelve nodes, 400 million layers and 16,000 references a second. It also rehearses the full run, which can be afforded only once.
