@@ -58,7 +58,7 @@ func (r *Router) starter(d *admitter) mux.Starter {
 		request := r.forShard(call.Request())
 		local := r.localFor(request)
 		if local == nil {
-			call.Repeat()
+			r.startRelay(b, d, call)
 			return
 		}
 		c := &batched{Call: call, request: request, router: r, admitter: d, local: local, class: classOf(call.Procedure())}

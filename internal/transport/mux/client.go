@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/transport/door"
 )
 
@@ -194,7 +197,8 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 	if door.IsRetrying(ctx) {
 		method |= retryFlag
 	}
-	number, answer := t.expect()
+	answer := make(inbox, 1)
+	number := t.expect(answer)
 	err := t.send(number, method, nil, any(req).(proto.Message))
 	if err != nil {
 		t.forget(number)
@@ -241,13 +245,19 @@ func isTurnedAway(ctx context.Context, answer <-chan frame) bool {
 }
 
 func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
+	listener, _ := ctx.(Listener)
+	return decodeFor(listener, f, reply)
+}
+
+// decodeFor may be given no listener.
+func decodeFor(listener Listener, f frame, reply proto.Message) error {
 	payload := *f.payload
 	if f.kind > failedWithCause || len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
 		return errGarbled
 	}
 	route := payload[2 : 2+int(be.Uint16(payload))]
 	body := payload[2+int(be.Uint16(payload)):]
-	if listener, ok := ctx.(Listener); ok && len(route) > 0 {
+	if listener != nil && len(route) > 0 {
 		leader, groups, _ := strings.Cut(string(route), " ")
 		listener.AnsweredBy(leader, groups)
 	}
@@ -335,14 +345,17 @@ func (c *Client) connect() error {
 		return errRefused
 	}
 	stated, _ := strconv.ParseUint(resp.Header.Get(methodsHeader), 10, 8)
-	return c.use(&mux{framedConn: newFramedConn(conn, conn), methods: byte(stated), waiting: map[uint32]chan frame{}, riding: map[uint32]chan frame{}})
+	return c.use(&mux{framedConn: newFramedConn(conn, conn), methods: byte(stated), waiting: map[uint32]receiver{}, riding: map[uint32]receiver{}})
 }
 
 // use waits for the answer to a first ping, and then sends calls on the mux connection until it
 // ends. The ping is needed because a proxy may allow the upgrade and then pass nothing on.
 func (c *Client) use(t *mux) error {
 	pong := t.ping()
-	go func() { t.end(t.deliver()) }()
+	go func() {
+		t.end(t.deliver())
+		t.failAll()
+	}()
 	select {
 	case <-pong:
 	case <-t.ended:
@@ -375,29 +388,41 @@ type mux struct {
 
 	calls   sync.Mutex
 	last    uint32
-	waiting map[uint32]chan frame
-	riding  map[uint32]chan frame
+	waiting map[uint32]receiver
+	riding  map[uint32]receiver
 	traffic Traffic
 	watched bool // watch is due to run
 }
 
-func (t *mux) expect() (uint32, chan frame) {
-	answer := make(chan frame, 1)
+// A receiver gets the outcome of one call. Its methods must not block.
+type receiver interface {
+	receive(*batch.Batch, frame)
+	// fail says that the connection has ended.
+	fail(*batch.Batch, error)
+}
+
+// An inbox is the receiver of a goroutine, which watches for the connection's end by itself.
+type inbox chan frame
+
+func (i inbox) receive(_ *batch.Batch, f frame) { i <- f }
+func (inbox) fail(*batch.Batch, error)          {}
+
+// expect returns the number for a new call.
+func (t *mux) expect(r receiver) uint32 {
 	t.calls.Lock()
 	defer t.calls.Unlock()
 	t.last++
-	t.waiting[t.last] = answer
+	t.waiting[t.last] = r
 	t.traffic.Note(time.Now())
 	if !t.watched {
 		t.watched = true
 		time.AfterFunc(tick, t.watch)
 	}
-	return t.last, answer
+	return t.last
 }
 
-// forget stops expecting an answer. It returns the call's channel, or nil if the call was not
-// waiting.
-func (t *mux) forget(number uint32) chan frame {
+// forget stops expecting an answer. It returns nil if the call was not waiting.
+func (t *mux) forget(number uint32) receiver {
 	t.calls.Lock()
 	defer t.calls.Unlock()
 	answer := cmp.Or(t.waiting[number], t.riding[number])
@@ -407,16 +432,33 @@ func (t *mux) forget(number uint32) chan frame {
 }
 
 func (t *mux) deliver() error {
-	for {
+	var b batch.Batch
+	defer b.End()
+	for frames := 1; ; frames++ {
+		if frames%batch.Size == 0 || !t.hasFrame() {
+			b.End()
+		}
 		f, err := t.read()
 		if err != nil {
 			return err
 		}
 		t.quiet.Store(0)
 		if answer := t.forget(f.call); answer != nil {
-			answer <- f
+			answer.receive(&b, f)
 		}
 	}
+}
+
+// failAll follows the connection's end. Whoever expects an answer later than this must notice that end itself.
+func (t *mux) failAll() {
+	t.calls.Lock()
+	left := slices.AppendSeq(slices.Collect(maps.Values(t.waiting)), maps.Values(t.riding))
+	t.calls.Unlock()
+	var b batch.Batch
+	for _, r := range left {
+		r.fail(&b, t.err)
+	}
+	b.End()
 }
 
 // watch ends a mux connection that a partition has left dead. TCP alone would take minutes to
@@ -441,7 +483,8 @@ func (t *mux) watch() {
 }
 
 func (t *mux) ping() <-chan frame {
-	number, pong := t.expect()
+	pong := make(inbox, 1)
+	number := t.expect(pong)
 	_ = t.send(number, ping, nil, nil) // a frame with no payload cannot fail to encode
 	return pong
 }

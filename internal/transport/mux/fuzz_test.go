@@ -48,8 +48,9 @@ func FuzzReplies(f *testing.F) {
 	f.Add(encode(1, 9, []byte("\x00\x00not_found: it is gone")))
 	f.Add(slices.Concat(encode(2, succeeded, nil), encode(1, failedElsewhere, []byte{255, 255}), encode(1, succeeded, nil)))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		tr := &mux{framedConn: playback(stream), waiting: map[uint32]chan frame{}}
-		number, answer := tr.expect()
+		tr := &mux{framedConn: playback(stream), waiting: map[uint32]receiver{}}
+		answer := make(inbox, 1)
+		number := tr.expect(answer)
 		tr.end(tr.deliver())
 		if len(answer) == 0 {
 			return

@@ -270,6 +270,15 @@ func (l *framedConn) read() (frame, error) {
 	return f, err
 }
 
+// hasFrame reports whether read would return without waiting.
+func (l *framedConn) hasFrame() bool {
+	if l.reader.Buffered() < headerSize {
+		return false
+	}
+	_, size, _ := l.peekHeader() // After an error, read fails at once.
+	return l.reader.Buffered() >= headerSize+size
+}
+
 // peekHeader returns a frame without its payload, and the size of the payload. The frame stays unread.
 func (l *framedConn) peekHeader() (frame, int, error) {
 	header, err := l.reader.Peek(headerSize)

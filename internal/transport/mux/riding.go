@@ -96,8 +96,9 @@ func (c *Client) ride(ctx context.Context, req *api.ReleaseRequest, hurry <-chan
 	if t == nil || ridingRelease >= t.methods {
 		return nil, errNoRide
 	}
-	number, answer := t.expectRider(longest)
-	if answer == nil {
+	answer := make(inbox, 1)
+	number, carries := t.expectRider(answer, longest)
+	if !carries {
 		return nil, errNoRide
 	}
 	defer t.forget(number)
@@ -117,21 +118,24 @@ func (c *Client) ride(ctx context.Context, req *api.ReleaseRequest, hurry <-chan
 	case <-ctx.Done():
 	case <-t.ended:
 	}
-	if dropped := t.withdrawRider(number); !dropped {
-		t.queueRider(number, abandon, nil, nil) // If there is no room, the call ends by its timeout.
-	}
+	t.abandonRider(number)
 	return nil, errNoRide
 }
 
-// expectRider is expect for a call whose silence says nothing about the node. It returns no channel if the connection is too quiet.
-func (t *mux) expectRider(longest time.Duration) (uint32, chan frame) {
+func (t *mux) abandonRider(number uint32) {
+	if dropped := t.withdrawRider(number); !dropped {
+		t.queueRider(number, abandon, nil, nil) // If there is no room, the call ends by its timeout.
+	}
+}
+
+// expectRider is expect for a call whose silence says nothing about the node. It fails if the connection is too quiet.
+func (t *mux) expectRider(r receiver, longest time.Duration) (number uint32, carries bool) {
 	t.calls.Lock()
 	defer t.calls.Unlock()
 	if !t.traffic.carriesWithin(longest, time.Now()) {
-		return 0, nil
+		return 0, false
 	}
-	answer := make(chan frame, 1)
 	t.last++
-	t.riding[t.last] = answer
-	return t.last, answer
+	t.riding[t.last] = r
+	return t.last, true
 }

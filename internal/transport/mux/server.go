@@ -76,6 +76,7 @@ func (h *Handler) Checking(checker Checker) *Handler {
 type method struct {
 	procedure  string
 	input      protoreflect.MessageDescriptor
+	output     protoreflect.MessageType
 	newRequest func() proto.Message
 	call       func(ctx context.Context, request proto.Message) (proto.Message, error)
 }
@@ -118,7 +119,8 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 
 func serve[Req any, Reply proto.Message](procedure string, call func(context.Context, *Req) (Reply, error)) method {
 	newRequest := func() proto.Message { return any(new(Req)).(proto.Message) }
-	return method{procedure, newRequest().ProtoReflect().Descriptor(), newRequest, func(ctx context.Context, request proto.Message) (proto.Message, error) {
+	var reply Reply
+	return method{procedure, newRequest().ProtoReflect().Descriptor(), reply.ProtoReflect().Type(), newRequest, func(ctx context.Context, request proto.Message) (proto.Message, error) {
 		return call(ctx, any(request).(*Req))
 	}}
 }
