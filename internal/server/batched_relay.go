@@ -24,6 +24,7 @@ type batchedRelay struct {
 }
 
 // isRelayedAsItIs reports whether a relay has nothing to do for a request but to send it to the shard that shardOf names.
+// The guard does not see the fields of these replies.
 func isRelayedAsItIs(request proto.Message) bool {
 	switch request.(type) {
 	case *api.PinRequest, *api.AddLayersRequest, *api.ReleaseRequest, *api.SealRequest, *api.PublishRequest,

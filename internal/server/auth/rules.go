@@ -218,7 +218,8 @@ func callerOf(who *certs.Identity) *api.Caller {
 }
 
 // checkReply is for the calls that cannot be judged by their requests alone. It is
-// given a call's outcome, and returns the error for the caller.
+// given a call's outcome, and returns the error for the caller. Do not check here the reply of a call that a relay
+// passes on undecoded (server.isRelayedAsItIs).
 func (g *Guard) checkReply(ctx context.Context, who *certs.Identity, request, reply any, failure error) error {
 	if req, ok := request.(*api.GetNameRequest); ok && who.Role == certs.Host && g.Grants.Required {
 		return g.checkNameOfHost(ctx, who, req, reply, failure)

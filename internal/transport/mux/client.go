@@ -245,31 +245,38 @@ func isTurnedAway(ctx context.Context, answer <-chan frame) bool {
 }
 
 func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
-	listener, _ := ctx.(Listener)
-	return decodeFor(listener, f, reply)
-}
-
-// decodeFor may be given no listener.
-func decodeFor(listener Listener, f frame, reply proto.Message) error {
-	payload := *f.payload
-	if f.kind > failedWithCause || len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
-		return errGarbled
-	}
-	route := payload[2 : 2+int(be.Uint16(payload))]
-	body := payload[2+int(be.Uint16(payload)):]
-	if listener != nil && len(route) > 0 {
+	route, body, err := splitReply(f)
+	if listener, ok := ctx.(Listener); ok && len(route) > 0 {
 		leader, groups, _ := strings.Cut(string(route), " ")
 		listener.AnsweredBy(leader, groups)
 	}
-	if f.kind == succeeded {
-		return proto.Unmarshal(body, reply)
+	if err != nil {
+		return err
 	}
-	cause, text := "", string(body)
-	if f.kind == failedWithCause {
+	return proto.Unmarshal(body, reply)
+}
+
+// splitReply returns a reply's route, and its encoded message or its error.
+func splitReply(f frame) (route, body []byte, _ error) {
+	payload := *f.payload
+	if f.kind > failedWithCause || len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
+		return nil, nil, errGarbled
+	}
+	route = payload[2 : 2+int(be.Uint16(payload))]
+	body = payload[2+int(be.Uint16(payload)):]
+	if f.kind == succeeded {
+		return route, body, nil
+	}
+	return route, nil, decodeError(f.kind, string(body))
+}
+
+func decodeError(kind byte, text string) error {
+	cause := ""
+	if kind == failedWithCause {
 		cause, text, _ = strings.Cut(text, " ")
 	}
 	reason, message, _ := strings.Cut(text, ": ")
-	if f.kind == failedElsewhere {
+	if kind == failedElsewhere {
 		return api.Elsewhere("%s", message)
 	}
 	return api.Cause(cause).Errorf(api.Reason(reason), "%s", message)

@@ -2,13 +2,14 @@ package mux
 
 import (
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/tidemark/tidemark/internal/base/batch"
-	"github.com/tidemark/tidemark/internal/base/panics"
 )
 
 // In a large cluster most calls pass through a node that does not lead their shard. That node sends them on as steps of
@@ -29,15 +30,14 @@ type Relay struct {
 	number uint32
 	ride   *time.Timer // nil unless the call is riding
 	ended  bool
-
-	groups string // only the receiver of the reply uses this
 }
 
 // A Relayer is told how a relay goes. Its methods must not block.
 type Relayer interface {
 	// Sending comes first. From then on another goroutine may call GiveUp.
 	Sending()
-	// Relayed comes once, and must answer or repeat the call. An error that states no reason leaves open whether the other node has made it.
+	// Relayed comes once, and must answer or repeat the call. The reply is still encoded, and lasts only until it returns.
+	// An error that states no reason leaves open whether the other node has made it.
 	Relayed(b *batch.Batch, groups string, reply proto.Message, err error)
 }
 
@@ -140,25 +140,25 @@ func (r *Relay) end() (first bool) {
 func (r *Relay) receive(b *batch.Batch, f frame) {
 	defer f.done()
 	if first := r.end(); first {
-		reply, err := r.decode(f)
-		r.then.Relayed(b, r.groups, reply, err)
+		groups, reply, err := undecoded(f)
+		r.then.Relayed(b, groups, reply, err)
 	}
 }
 
-func (r *Relay) decode(f frame) (_ proto.Message, err error) {
-	defer panics.Recover("relaying a call", &err)
+// undecoded returns a message that is encoded as the frame's own was. It borrows the frame's payload.
+func undecoded(f frame) (groups string, reply proto.Message, _ error) {
 	if f.kind == replyTooLarge {
-		return nil, errTooLarge
+		return "", nil, errTooLarge
 	}
-	reply := r.call.session.methods[r.call.kind].output.New().Interface()
-	if err := decodeFor(r, f, reply); err != nil {
-		return nil, err
+	route, body, err := splitReply(f)
+	_, groups, _ = strings.Cut(string(route), " ")
+	if err != nil {
+		return groups, nil, err
 	}
-	return reply, nil
+	reply = new(emptypb.Empty)
+	reply.ProtoReflect().SetUnknown(body)
+	return groups, reply, nil
 }
-
-// AnsweredBy implements Listener.
-func (r *Relay) AnsweredBy(_, groups string) { r.groups = groups }
 
 func (r *Relay) fail(b *batch.Batch, err error) {
 	if first := r.end(); first {

@@ -56,7 +56,7 @@ type Checker interface {
 	Allow(ctx context.Context, procedure string, size int) (done func(error), err error)
 	// Check may refuse or amend a decoded request. It may see the same one twice.
 	Check(ctx context.Context, procedure string, request any) error
-	// CheckReply is given a call's outcome, and returns the error for the caller.
+	// CheckReply is given a call's outcome, and returns the error for the caller. The reply of a Relay has no type.
 	CheckReply(ctx context.Context, request, reply any, err error) error
 }
 
@@ -76,7 +76,6 @@ func (h *Handler) Checking(checker Checker) *Handler {
 type method struct {
 	procedure  string
 	input      protoreflect.MessageDescriptor
-	output     protoreflect.MessageType
 	newRequest func() proto.Message
 	call       func(ctx context.Context, request proto.Message) (proto.Message, error)
 }
@@ -119,8 +118,7 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 
 func serve[Req any, Reply proto.Message](procedure string, call func(context.Context, *Req) (Reply, error)) method {
 	newRequest := func() proto.Message { return any(new(Req)).(proto.Message) }
-	var reply Reply
-	return method{procedure, newRequest().ProtoReflect().Descriptor(), reply.ProtoReflect().Type(), newRequest, func(ctx context.Context, request proto.Message) (proto.Message, error) {
+	return method{procedure, newRequest().ProtoReflect().Descriptor(), newRequest, func(ctx context.Context, request proto.Message) (proto.Message, error) {
 		return call(ctx, any(request).(*Req))
 	}}
 }
