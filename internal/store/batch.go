@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/store/hedge"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -22,10 +21,6 @@ import (
 const (
 	// maxBatchedObjects is the most objects that a seal in a batch may have.
 	maxBatchedObjects = maxSought / gather.MaxBatch
-	// batchPatience is how many of the hedger's delays a batch waits for an object, before it goes on without.
-	batchPatience = 4
-	// It waits for at least this long, or a node that is short of CPU would leave its seals to the dearer path.
-	leastBatchPatience = 750 * time.Millisecond
 	// A batch costs a call to each witness, and a probe unless it has a chair. A node begins one every leastSealSpacing at
 	// most, and a whole cluster one every sealSpacingPerNode, which is well within S3's limit on writes.
 	leastSealSpacing, sealSpacingPerNode = 4 * time.Millisecond, 500 * time.Microsecond
@@ -188,82 +183,4 @@ func asDeclared(layers []schema.Layer, found []*s3.Head) (heads [][]s3.Head, obj
 		return nil, objects
 	}
 	return heads, objects
-}
-
-// glance returns the head of each upload that is found promptly, and nil for the others.
-func (l *Layers) glance(keys []string, guards []*guard) []*s3.Head {
-	found := make([]*s3.Head, len(keys))
-	runs := l.planRuns(keys, guards)
-	inParallel(len(runs), func(r int) {
-		run := runs[r]
-		ctx, cancel := context.WithTimeout(context.Background(), max(batchPatience*run.guard.heads.Delay(), run.guard.budget.Limit(leastBatchPatience, 1)))
-		defer cancel()
-		for k, head := range run.glance(ctx) {
-			found[run.places[k]] = head
-			if head != nil {
-				run.guard.ballast.arrived(head.Size)
-			}
-		}
-	})
-	return found
-}
-
-// A run is the keys that are asked for together in a bucket, which is on one connection unless it sweeps.
-type run struct {
-	guard  *guard
-	keys   []string
-	places []int // of those keys among all
-	sweeps bool  // the bucket is distant, so each key needs a connection of its own
-}
-
-// planRuns takes the guard of each key's bucket.
-func (l *Layers) planRuns(keys []string, guards []*guard) (runs []run) {
-	for _, g := range l.guards {
-		all := run{guard: g}
-		for i, key := range keys {
-			if guards[i] == g {
-				all.keys = append(all.keys, key)
-				all.places = append(all.places, i)
-			}
-		}
-		length := s3.RunLength(g.Bucket)
-		if _, isClient := g.Bucket.(*s3.Client); isClient && length == 1 && len(all.keys) <= maxRequests {
-			length, all.sweeps = s3.MaxSweep, true
-		}
-		for from := 0; from < len(all.keys); from += length {
-			to := min(from+length, len(all.keys))
-			runs = append(runs, run{g, all.keys[from:to], all.places[from:to], all.sweeps})
-		}
-	}
-	return runs
-}
-
-func (r run) glance(ctx context.Context) []*s3.Head {
-	if r.guard.layers.mayUseLayers() != nil {
-		return make([]*s3.Head, len(r.keys))
-	}
-	if r.sweeps {
-		return r.guard.sweep(ctx, r.keys)
-	}
-	return r.guard.glance(ctx, r.keys)
-}
-
-func (g *guard) glance(ctx context.Context, keys []string) []*s3.Head {
-	return hedge.Do(ctx, &g.heads, func(ctx context.Context) []*s3.Head { return s3.Glance(ctx, g.Bucket, keys) })
-}
-
-// sweep asks again, one by one, for the keys whose replies are late.
-func (g *guard) sweep(ctx context.Context, keys []string) []*s3.Head {
-	began := time.Now()
-	found, again := s3.Sweep(ctx, g.Bucket, keys, g.heads.Delay())
-	if found == nil {
-		found = make([]*s3.Head, len(keys))
-		for i := range keys {
-			again = append(again, i)
-		}
-	} else if len(again) == 0 {
-		g.heads.Note(time.Since(began))
-	}
-	inParallel(len(again), func(k int) { found[again[k]] = g.glance(ctx, keys[again[k]:again[k]+1])[0] })
-	return found
 }

@@ -46,7 +46,7 @@ func (l *Layers) Chair(ctx context.Context, keys []string) (Vouched, error) {
 	}
 	vouched := Vouched{Found: err == nil}
 	if checked {
-		vouched.ProbedAt = l.addresses()
+		vouched.ProbedAt = l.addresses
 	}
 	return vouched, err
 }
@@ -59,8 +59,7 @@ type Vouched struct {
 	ProbedAt uint64
 }
 
-// addresses returns a digest of this node's addresses for its buckets.
-func (l *Layers) addresses() uint64 {
+func (l *Layers) digestAddresses() uint64 {
 	digest := fnv.New64a()
 	for _, g := range l.guards {
 		if bucket, isS3 := g.client(); isS3 {

@@ -76,6 +76,8 @@ type guard struct {
 
 // A fault is an ongoing error, with the time at which it began. It is safe for concurrent use.
 type fault struct {
+	isSet atomic.Bool // Each upload asks about every bucket's faults, and so should take no lock.
+
 	mu    sync.Mutex
 	cause error
 	began time.Time
@@ -89,12 +91,16 @@ func (f *fault) set(cause error) {
 		f.began = time.Now()
 	}
 	f.cause = cause
+	f.isSet.Store(cause != nil)
 }
 
 func (f *fault) err() error { return f.after(0) }
 
 // after returns the cause if the fault has lasted for at least d, and otherwise nil.
 func (f *fault) after(d time.Duration) error {
+	if !f.isSet.Load() {
+		return nil
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.cause == nil || time.Since(f.began) < d {
@@ -119,6 +125,7 @@ func (l *Layers) guard(buckets []s3.Bucket) {
 		l.buckets = append(l.buckets, g)
 		l.guards = append(l.guards, g)
 	}
+	l.addresses = l.digestAddresses()
 }
 
 func (g *guard) name() string { return fmt.Sprint("store ", g.index+1) }

@@ -37,6 +37,7 @@ type Layers struct {
 	unshared      fault       // why the buckets are not known to be those of the other nodes
 	buckets       []s3.Bucket // each is the guard with the same index
 	guards        []*guard
+	addresses     uint64 // a digest of this node's addresses for its buckets
 	witnesses     *witnesses
 	seals         gather.Batcher[*seal]
 

@@ -183,6 +183,7 @@ func (c *sealCheck) runAlone(ctx context.Context, p *poll) (checksumsChecked boo
 type chairsAnswer struct {
 	testimony
 	checksumsChecked bool
+	took             time.Duration
 }
 
 // awaitChairs returns the first answer that does not agree, or else one for them all.
@@ -192,7 +193,8 @@ func (w *witnesses) awaitChairs(awaited []string, answers <-chan chairsAnswer, c
 	patience := max(chairPatience*committeeTook, 2*w.timeout())
 	ticker := time.NewTicker(witnessLate)
 	defer ticker.Stop()
-	all := chairsAnswer{testimony{found: true}, true}
+	all := chairsAnswer{testimony: testimony{found: true}, checksumsChecked: true}
+	var quickest time.Duration
 	for len(awaited) > 0 {
 		if i := slices.IndexFunc(awaited, w.isSilent); i >= 0 || waited >= patience {
 			return chairsAnswer{testimony: testimony{url: awaited[max(i, 0)], err: errLateChair}}
@@ -202,6 +204,8 @@ func (w *witnesses) awaitChairs(awaited []string, answers <-chan chairsAnswer, c
 			if !answer.agrees() {
 				return answer
 			}
+			quickest = cmp.Or(quickest, answer.took)
+			w.chairs.Compare(answer.url, answer.took, quickest)
 			all.checksumsChecked = all.checksumsChecked && answer.checksumsChecked
 			awaited = slices.DeleteFunc(awaited, func(url string) bool { return url == answer.url })
 		case <-ticker.C:
@@ -221,12 +225,14 @@ func (w *witnesses) isSilent(url string) bool { return url != w.peers.Self() && 
 func (w *witnesses) askChair(ctx context.Context, url string, keys []string) (answer chairsAnswer) {
 	answer.url = url
 	defer panics.Recover("asking the chair", &answer.err)
+	began := time.Now()
 	var vouched Vouched
 	if url == w.peers.Self() {
 		vouched, answer.err = w.layers.Chair(ctx, keys)
 	} else {
 		vouched, answer.err = w.peers.Chair(ctx, url, keys)
 	}
-	answer.found, answer.checksumsChecked = vouched.Found, vouched.ProbedAt == w.layers.addresses()
+	answer.took = time.Since(began)
+	answer.found, answer.checksumsChecked = vouched.Found, vouched.ProbedAt == w.layers.addresses
 	return answer
 }

@@ -114,10 +114,10 @@ func (l *Layers) findAll(ctx context.Context, sought Sought) error {
 	defer cancel()
 	runs := l.planRuns(keys, guards)
 	errs := make([]error, len(keys))
-	inParallel(len(runs), func(r int) {
-		run := runs[r]
+	l.sweep(ctx, runs, func(run *run) {
+		run.glance(ctx)
 		var unseen []int
-		for k, head := range run.glance(ctx) {
+		for k, head := range run.found {
 			if head == nil {
 				unseen = append(unseen, k)
 			}

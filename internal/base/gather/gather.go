@@ -32,6 +32,9 @@ type Batcher[T any] struct {
 	Spacing func() time.Duration
 	// IsDear says that a batch costs the same whatever its size. The spacing then always holds, and MaxBatch does not.
 	IsDear bool
+	// InStep, if it returns true, has batches that follow each other begin at multiples of the spacing on the wall
+	// clock. Whoever waits for the batches of several machines then waits no longer than for one's. It may be nil.
+	InStep func() bool
 	// Usual, if set, is how many batches may be in progress before each further one doubles the spacing. Batches that
 	// are held up then become larger and fewer, in place of piling up. It suits only dear batches: others would come in bursts.
 	Usual int
@@ -66,7 +69,12 @@ func (b *Batcher[T]) beginAfterSpacing() {
 	if b.Usual > 0 && b.running > b.Usual {
 		spacing = max(spacing, min(spacing<<min(b.running-b.Usual, mostDoublings), mostDoubled))
 	}
-	if wait := spacing - time.Since(b.began); wait > 0 {
+	now := time.Now()
+	wait := spacing - now.Sub(b.began)
+	if wait > -spacing && b.InStep != nil && b.InStep() {
+		wait = batch.UntilNext(spacing, now)
+	}
+	if wait > 0 {
 		time.AfterFunc(wait, b.begin)
 	} else {
 		go b.begin()

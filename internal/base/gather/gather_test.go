@@ -54,3 +54,29 @@ func TestOnlyItemsThatComeTogetherWait(t *testing.T) {
 		time.Sleep(takes)
 	})
 }
+
+func TestBatchersInStepBeginTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spacing = 30 * time.Millisecond
+		began := make(chan time.Time, 1)
+		b := Batcher[int]{
+			Run: func([]int) { began <- time.Now() }, IsDear: true,
+			Spacing: func() time.Duration { return spacing }, InStep: func() bool { return true },
+		}
+		for _, pause := range []time.Duration{7 * time.Millisecond, 3*spacing + time.Millisecond} {
+			time.Sleep(pause)
+			added := time.Now()
+			if b.Add(0); !added.Equal(<-began) {
+				t.Error("an item has waited at an idle batcher")
+			}
+			for range 3 {
+				time.Sleep(spacing / 4)
+				added = time.Now()
+				b.Add(0)
+				if at := <-began; !at.Equal(at.Truncate(spacing)) || at.Sub(added) > spacing {
+					t.Errorf("a batch began at %v, for an item of %v", at, added)
+				}
+			}
+		}
+	})
+}

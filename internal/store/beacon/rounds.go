@@ -20,8 +20,8 @@ import (
 
 const (
 	// In a round, half of the nodes each send a HEAD to each bucket. A chair's rounds are spaced so that
-	// a bucket gets about 1,000 of those a second at most, and a node sends about 250.
-	spacingPerNode, spacingPerBucket = 500 * time.Microsecond, 2 * time.Millisecond
+	// a bucket gets about 1,000 of those a second at most, and a node sends about 500.
+	spacingPerNode, spacingPerBucket = 500 * time.Microsecond, time.Millisecond
 	// A seal must not wait for its round for longer than its call may last.
 	leastSpacing, mostSpacing = 10 * time.Millisecond, 4 * time.Second
 	// usualRounds is how many rounds are in progress, at the least spacing, on a store that does not stall.
@@ -82,7 +82,7 @@ type outcome struct {
 // ForChair returns rounds that serve a whole cluster.
 func ForChair(cluster Cluster) *Rounds {
 	r := &Rounds{cluster: cluster}
-	r.claims = gather.Batcher[*claim]{Run: r.run, Spacing: r.spacing, IsDear: true, Usual: usualRounds}
+	r.claims = gather.Batcher[*claim]{Run: r.run, Spacing: r.spacing, InStep: r.isOneOfSeveral, IsDear: true, Usual: usualRounds}
 	return r
 }
 
@@ -92,6 +92,9 @@ func ForOneNode(cluster Cluster) *Rounds {
 	r.forOneNode = true
 	return r
 }
+
+// isOneOfSeveral reports whether a batch of seals waits for other chairs' rounds too.
+func (r *Rounds) isOneOfSeveral() bool { return !r.forOneNode && seats(r.cluster.Size()) > 1 }
 
 func (r *Rounds) spacing() time.Duration {
 	nodes, buckets := r.cluster.Size()

@@ -16,26 +16,31 @@ const (
 	lateGrace = 100 * time.Microsecond
 )
 
-// Sweep is Glance for a store that is too distant for runs. It sends each HEAD on an idle connection of its own, and then reads
-// the replies. It returns nil, having sent nothing, if there are too few such connections.
-// It ends after about patience, whatever becomes of ctx. Unanswered are the indexes of the keys that have had no plain reply by then.
-func Sweep(ctx context.Context, bucket Bucket, keys []string, patience time.Duration) (found []*Head, unanswered []int) {
+// A Sweep is Glance for a store that is too distant for runs. It sends each HEAD on an idle connection of its own.
+// One goroutine can begin a sweep of each bucket, and then read all their replies.
+type Sweep struct {
+	client          *Client
+	conns           []*glanceConn
+	class           pace.Class
+	began, deadline time.Time
+}
+
+// BeginSweep returns nil, having sent nothing, if there are too few idle connections. Otherwise the caller must call End.
+func BeginSweep(ctx context.Context, bucket Bucket, keys []string, patience time.Duration) *Sweep {
 	s, isClient := bucket.(*Client)
 	if !isClient {
-		return nil, nil
+		return nil
 	}
 	signer, err := s.signer()
 	if err != nil {
-		return nil, nil
+		return nil
 	}
 	conns := s.glances.takeIdle(len(keys))
 	if conns == nil {
-		return nil, nil
+		return nil
 	}
-	defer s.glances.vacate(len(conns))
 	admitted := s.Budget().Admit(ctx, len(keys)) == nil
 	began := time.Now()
-	deadline := began.Add(patience)
 	for i, conn := range conns {
 		conn.requests = s.appendHeads(conn.requests[:0], signer, keys[i:i+1])
 		// A request this small never fills an idle connection. If the write fails, so does the read.
@@ -45,7 +50,17 @@ func Sweep(ctx context.Context, bucket Bucket, keys []string, patience time.Dura
 			conn.Close()
 		}
 	}
-	found = make([]*Head, len(keys))
+	return &Sweep{client: s, conns: conns, class: pace.ClassOf(ctx), began: began, deadline: began.Add(patience)}
+}
+
+// Began returns when the requests were sent.
+func (w *Sweep) Began() time.Time { return w.began }
+
+// End reads the replies, until the sweep's patience is over. Unanswered are the indexes of the keys that have had no plain reply by then.
+func (w *Sweep) End() (found []*Head, unanswered []int) {
+	s, conns, began, deadline := w.client, w.conns, w.began, w.deadline
+	defer s.glances.vacate(len(conns))
+	found = make([]*Head, len(conns))
 	for i, conn := range conns {
 		if soon := time.Now().Add(lateGrace); soon.After(deadline) {
 			deadline = soon
@@ -60,7 +75,7 @@ func Sweep(ctx context.Context, bucket Bucket, keys []string, patience time.Dura
 			unanswered = append(unanswered, i)
 		}
 	}
-	s.Budget().Note(pace.Reply{Class: pace.ClassOf(ctx), Sent: began, Accepted: len(keys) - len(unanswered)})
+	s.Budget().Note(pace.Reply{Class: w.class, Sent: began, Accepted: len(conns) - len(unanswered)})
 	if s.ignoresChecksums.Load() {
 		dropChecksums(found)
 	}

@@ -32,7 +32,7 @@ func TestASweepGivesEachKeyItsOwnReply(t *testing.T) {
 	}))
 	defer server.Close()
 	s := clientOf(t, server.URL)
-	if found, _ := Sweep(t.Context(), s, keys, time.Second); found != nil {
+	if BeginSweep(t.Context(), s, keys, time.Second) != nil {
 		t.Fatal("a sweep has dialled")
 	}
 	var glances sync.WaitGroup
@@ -41,7 +41,7 @@ func TestASweepGivesEachKeyItsOwnReply(t *testing.T) {
 	}
 	glances.Wait()
 
-	found, unanswered := Sweep(t.Context(), s, keys, time.Second)
+	found, unanswered := BeginSweep(t.Context(), s, keys, time.Second).End()
 	for i, head := range found {
 		exists := i == 0 || i == 4
 		if head != nil && (!exists || head.Size != int64(len(keys[i]))) {
