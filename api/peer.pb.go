@@ -5728,10 +5728,11 @@ type ListShardSnapshotsRequest struct {
 	Request *ListSnapshotsRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// The caller whose share of the shard's listings this request uses. It is empty for admins and
 	// nodes, which are not limited.
-	Share         string          `protobuf:"bytes,50,opt,name=share,proto3" json:"share,omitempty"`
-	Among         *SnapshotChoice `protobuf:"bytes,270,opt,name=among,proto3" json:"among,omitempty"` // if set, it lists only these
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Share              string          `protobuf:"bytes,50,opt,name=share,proto3" json:"share,omitempty"`
+	Among              *SnapshotChoice `protobuf:"bytes,270,opt,name=among,proto3" json:"among,omitempty"`                                                      // if set, it lists only these
+	WithoutCheckpoints bool            `protobuf:"varint,271,opt,name=without_checkpoints,json=withoutCheckpoints,proto3" json:"without_checkpoints,omitempty"` // it leaves out the checkpoints of sandboxes
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListShardSnapshotsRequest) Reset() {
@@ -5790,6 +5791,13 @@ func (x *ListShardSnapshotsRequest) GetAmong() *SnapshotChoice {
 		return x.Among
 	}
 	return nil
+}
+
+func (x *ListShardSnapshotsRequest) GetWithoutCheckpoints() bool {
+	if x != nil {
+		return x.WithoutCheckpoints
+	}
+	return false
 }
 
 // The snapshots whose label has one of some values, then the checkpoints of some sandboxes, and then some single snapshots.
@@ -6258,12 +6266,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x1aListShardNamespacesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12<\n" +
 	"\arequest\x18\x02 \x01(\v2\".tidemark.v1.ListNamespacesRequestR\arequest\x12\x14\n" +
-	"\x05share\x18\x03 \x01(\tR\x05share\"\xb8\x01\n" +
+	"\x05share\x18\x03 \x01(\tR\x05share\"\xea\x01\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
 	"\x05share\x182 \x01(\tR\x05share\x122\n" +
-	"\x05among\x18\x8e\x02 \x01(\v2\x1b.tidemark.v1.SnapshotChoiceR\x05among\"z\n" +
+	"\x05among\x18\x8e\x02 \x01(\v2\x1b.tidemark.v1.SnapshotChoiceR\x05among\x120\n" +
+	"\x13without_checkpoints\x18\x8f\x02 \x01(\bR\x12withoutCheckpoints\"z\n" +
 	"\x0eSnapshotChoice\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\x12\x1c\n" +

@@ -4922,10 +4922,10 @@ type ListSnapshotsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// Only between nodes. If it is set, a publish that is under way may still add a snapshot with a later ID than this, and none with an earlier one.
-	SettledThrough string `protobuf:"bytes,45,opt,name=settled_through,json=settledThrough,proto3" json:"settled_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LeftOut       int64                  `protobuf:"varint,46,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`              // only between nodes: how many checkpoints the page would otherwise have had
+	LastLeftOut   string                 `protobuf:"bytes,47,opt,name=last_left_out,json=lastLeftOut,proto3" json:"last_left_out,omitempty"` // the ID of the last of those
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListSnapshotsResponse) Reset() {
@@ -4972,9 +4972,16 @@ func (x *ListSnapshotsResponse) GetNextPageToken() string {
 	return ""
 }
 
-func (x *ListSnapshotsResponse) GetSettledThrough() string {
+func (x *ListSnapshotsResponse) GetLeftOut() int64 {
 	if x != nil {
-		return x.SettledThrough
+		return x.LeftOut
+	}
+	return 0
+}
+
+func (x *ListSnapshotsResponse) GetLastLeftOut() string {
+	if x != nil {
+		return x.LastLeftOut
 	}
 	return ""
 }
@@ -6336,11 +6343,12 @@ const file_repository_proto_rawDesc = "" +
 	"findPushes\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb3\x01\n" +
 	"\x15ListSnapshotsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
-	"\x0fsettled_through\x18- \x01(\tR\x0esettledThrough\"6\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x19\n" +
+	"\bleft_out\x18. \x01(\x03R\aleftOut\x12\"\n" +
+	"\rlast_left_out\x18/ \x01(\tR\vlastLeftOut\"6\n" +
 	"\x04Name\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\xa9\x01\n" +

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/catalog/intent"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -78,7 +77,7 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 	read := func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
 		var page *api.ListSnapshotsResponse
 		var readErr error
-		waitErr := s.Admission.listInTurn(ctx, shardReq.Share, func() { page, readErr = s.snapshotsReply(view, find, query, req) })
+		waitErr := s.Admission.listInTurn(ctx, shardReq.Share, func() { page, readErr = s.snapshotsReply(view, find, query, shardReq) })
 		return page, cmp.Or(waitErr, readErr)
 	}
 	var grace catalog.Grace // Only a decision knows it.
@@ -92,15 +91,15 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 	return page, nil
 }
 
-func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query names.Query, shardReq *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	req := shardReq.Request
 	if req.GetTrashed() {
 		return s.Deletions().trashReply(view, query, req.Sizes)
 	}
-	settled := intent.SettledBelow(view.View)
 	snapshots, token := find(view.View, query)
 	reply := &api.ListSnapshotsResponse{NextPageToken: token}
-	if n := len(snapshots); token != "" || n > 0 && snapshots[n-1].ID.Serial >= settled {
-		reply.SettledThrough = ids.Snapshot{Shard: s.ID, Serial: settled - 1}.String()
+	if shardReq.WithoutCheckpoints {
+		snapshots = leaveOutCheckpoints(snapshots, reply)
 	}
 	state := view.State()
 	if req.GetOnlyIfIntact() {
@@ -147,6 +146,23 @@ func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query na
 	}
 	shorten(reply)
 	return reply, nil
+}
+
+// leaveOutCheckpoints returns the other snapshots, and tells a reply what it has left out.
+func leaveOutCheckpoints(snapshots []schema.Snapshot, reply *api.ListSnapshotsResponse) (others []schema.Snapshot) {
+	var last ids.Snapshot
+	for _, s := range snapshots {
+		if s.Checkpoint.Sandbox == 0 {
+			others = append(others, s)
+		} else {
+			last = s.ID
+			reply.LeftOut++
+		}
+	}
+	if reply.LeftOut > 0 {
+		reply.LastLeftOut = last.String()
+	}
+	return others
 }
 
 // checkIntact fails if a layer of this shard may be lost although its snapshots are listed.

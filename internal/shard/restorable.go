@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ type successor struct {
 	snapshot schema.Snapshot
 	life     catalog.Lifespan
 	chain    []schema.Entry
+	atStake  []schema.Layer // the layers that checkSuccessors has read for it
 	// problem says why the snapshot cannot be relied on, if it cannot. It has a final reason only if that is certain.
 	problem error
 }
@@ -93,6 +95,7 @@ func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot, d
 		return nil, err
 	}
 	for i := range found {
+		found[i].atStake = atStake[snapshots[i]]
 		for _, entry := range found[i].chain {
 			intact, answered := verdicts[entry.ID]
 			if answered && !intact {
@@ -226,8 +229,8 @@ func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.
 }
 
 // CheckKept says which of some snapshots can be restored, and have no expiry. Retention deletes
-// older snapshots only after this confirmation. It fails if any shard that has a part of their
-// chains cannot confirm that it is intact.
+// older snapshots only after this confirmation. It fails if any shard that has a layer at stake
+// cannot confirm that it is intact. So a sandbox's rule seldom asks the shard of its template.
 func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
 	snapshots, err := s.ownSnapshots(req.Snapshots)
 	if err != nil {
@@ -253,7 +256,7 @@ func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 		if kept.problem != nil || kept.snapshot.Expires != 0 {
 			continue
 		}
-		for _, e := range kept.chain {
+		for _, e := range kept.atStake {
 			others[e.ID.Shard] = true
 		}
 		reply.Kept = append(reply.Kept, kept.snapshot.ID.String())
@@ -265,12 +268,25 @@ func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 		return nil, err
 	}
 	delete(others, s.ID)
-	for _, other := range slices.Sorted(maps.Keys(others)) {
-		if _, err := s.Peers.CheckKept(ctx, &api.CheckKeptRequest{Shard: uint32(other)}); err != nil {
-			return nil, fmt.Errorf("shard %d has layers of the newest snapshots: %v", other, err)
-		}
+	if err := s.checkOthers(ctx, slices.Sorted(maps.Keys(others))); err != nil {
+		return nil, err
 	}
 	return reply, nil
+}
+
+// checkOthers fails unless some other shards confirm that they know of no loss that they have yet to report.
+func (s *Shard) checkOthers(ctx context.Context, others []ids.Shard) error {
+	errs := make([]error, len(others))
+	var calls []func()
+	for i, other := range others {
+		calls = append(calls, func() {
+			if _, err := s.Peers.CheckKept(ctx, &api.CheckKeptRequest{Shard: uint32(other)}); err != nil {
+				errs[i] = fmt.Errorf("shard %d has layers of the newest snapshots: %v", other, err)
+			}
+		})
+	}
+	s.SideBySide.Run(calls)
+	return cmp.Or(errs...)
 }
 
 func parseDisplaced(successions []*api.Succession) (displaced, error) {

@@ -87,6 +87,9 @@ func (v View) defaultsFor(a Account) limits { return v.balance(a.defaults()).pol
 // Used returns what an account uses on this shard.
 func (v View) Used(a Account) Amounts { return v.balance(a).used }
 
+// HasSnapshots reports whether a namespace has any snapshots on this shard.
+func (v View) HasSnapshots(namespace string) bool { return v.Used(Namespace(namespace))[Snapshots] > 0 }
+
 // RuleVersion returns the version of a namespace's retention rule that this shard knows of, or 0.
 func (v View) RuleVersion(namespace string) uint64 {
 	return v.balance(Namespace(namespace)).policy.rule

@@ -45,6 +45,8 @@ type pass struct {
 	watch           *watch
 	restPerSnapshot int64 // after a full pass, in milliseconds
 	version         uint64
+	// wasEverNamed saves asking shard 0 about most snapshots. It is nil unless they are all on the worker's own shard.
+	wasEverNamed func(*api.Snapshot) bool
 
 	due         []*candidate
 	examined    int64
@@ -61,14 +63,10 @@ type pass struct {
 }
 
 func (p *pass) apply(ctx context.Context, now int64) error {
-	state, err := p.readRule(ctx)
+	state, err := p.learnRule(ctx, now)
 	if err != nil || state.Rule == nil {
 		return err
 	}
-	p.version = state.Version
-	p.rule = state.Rule
-	p.labels = state.Rule.Labels
-	p.now = min(now, state.NowUnixMs)
 	if p.rule.KeepLast > 0 && p.watch.serves(p.version, now) {
 		p.findChanges(ctx, state.Shards, now)
 	}
@@ -76,10 +74,15 @@ func (p *pass) apply(ctx context.Context, now int64) error {
 	case !p.watch.serves(p.version, now):
 		err = p.lookAtAll(ctx, state.Shards, now)
 	case p.rule.KeepLast > 0:
-		err = p.lookAtGroups(ctx, state.Shards)
+		err = p.lookAtGroups(ctx, p.watch.dueRevisits(p.now), state.Shards)
 	default:
 		err = p.lookAtOldest(ctx, state.Shards)
 	}
+	return p.outcome(err)
+}
+
+// outcome returns the error of a pass, given the one that has ended it.
+func (p *pass) outcome(err error) error {
 	if err != nil && !errors.Is(err, errRuleChanged) {
 		return err
 	}
@@ -87,6 +90,19 @@ func (p *pass) apply(ctx context.Context, now int64) error {
 		p.goOnAfter(errIncomplete)
 	}
 	return p.failure
+}
+
+// learnRule gives the pass its rule, and a time that has certainly been reached.
+func (p *pass) learnRule(ctx context.Context, now int64) (*api.ReadRetentionResponse, error) {
+	state, err := p.readRule(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p.version = state.Version
+	p.rule = state.Rule
+	p.labels = state.Rule.GetLabels()
+	p.now = min(now, state.NowUnixMs)
+	return state, nil
 }
 
 func (p *pass) readRule(ctx context.Context) (*api.ReadRetentionResponse, error) {
@@ -227,7 +243,15 @@ func (p *pass) withoutUnfinishedBranches(due []*candidate) (rest []*candidate) {
 // withoutNamed leaves out the snapshots that have names. They are due at every pass, and
 // their successors would be read each time. The shard that deletes has the last word about names.
 func (p *pass) withoutNamed(ctx context.Context, due []*candidate) (nameless []*candidate, _ error) {
-	err := p.lookUpNames(ctx, due, func(s *candidate, named bool) {
+	var unknown []*candidate
+	for _, s := range due {
+		if p.wasEverNamed == nil || p.wasEverNamed(s.Snapshot) {
+			unknown = append(unknown, s)
+		} else {
+			nameless = append(nameless, s)
+		}
+	}
+	err := p.lookUpNames(ctx, unknown, func(s *candidate, named bool) {
 		if !named {
 			nameless = append(nameless, s)
 		}

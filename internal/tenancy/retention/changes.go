@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -43,14 +44,19 @@ func (m *watch) serves(version uint64, now int64) bool {
 
 // see notes a page of a whole shard.
 func (m *watch) see(p *page) {
-	if p.next != "" {
-		m.seen[p.shard] = p.next
-	} else if len(p.snapshots) > 0 {
-		m.seen[p.shard] = p.snapshots[len(p.snapshots)-1].Id
+	if token := cmp.Or(p.next, p.last); token != "" {
+		m.seen[p.shard] = token
 	}
-	if p.settled != "" { // A shard's IDs sort by their serials.
-		m.seen[p.shard] = min(m.seen[p.shard], p.settled)
+}
+
+// dueRevisits returns the groups that must be listed again by now.
+func (m *watch) dueRevisits(now int64) (due []group) {
+	for g, after := range m.revisits {
+		if after < now {
+			due = append(due, g)
+		}
 	}
+	return due
 }
 
 // revisit has a snapshot listed again after a time, with its group or else by a full pass.
@@ -103,7 +109,10 @@ func (p *pass) planRevisits(s *api.Snapshot) {
 // lookAtAll is a full pass.
 func (p *pass) lookAtAll(ctx context.Context, shards []uint32, now int64) error {
 	*p.watch = newWatch(p.version, now)
-	p.afterPage = p.watch.see
+	p.afterPage = func(listed *page) {
+		p.watch.see(listed)
+		p.examined += listed.leftOut
+	}
 	err := p.run(ctx, wholeShards(shards), p)
 	p.watch.until = min(p.watch.until, now+p.restPerSnapshot*p.examined)
 	if err != nil || p.isPartial() {
@@ -146,14 +155,8 @@ func (p *pass) findChanges(ctx context.Context, shards []uint32, now int64) {
 
 var errNeedsFullPass = errors.New("the whole namespace must be listed")
 
-// lookAtGroups is a pass over the groups whose revisits are due.
-func (p *pass) lookAtGroups(ctx context.Context, shards []uint32) error {
-	var due []group
-	for g, after := range p.watch.revisits {
-		if after < p.now {
-			due = append(due, g)
-		}
-	}
+// lookAtGroups is a pass over some groups.
+func (p *pass) lookAtGroups(ctx context.Context, due []group, shards []uint32) error {
 	slices.SortFunc(due, compareGroups)
 	for some := range slices.Chunk(due, p.sizes.round()) {
 		for _, g := range some {

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -65,12 +66,19 @@ func (c *countingCluster) ListShardSnapshots(ctx context.Context, req *api.ListS
 	return page, err
 }
 
-// watcher returns a function that makes a pass. Only the first, and one that a change calls for, is a full one.
+// watcher returns a function that has each worker make a pass. Only the first, and one that a change calls for, is a full one.
 func (c *countingCluster) watcher(sizes Sizes) func() error {
-	w := &watch{}
-	return func() error {
-		p := &pass{listing: listing{cluster: c, sizes: sizes, namespace: "default"}, watch: w, restPerSnapshot: longestRest}
-		return p.apply(c.t.Context(), c.now)
+	var workers []*Worker
+	for _, n := range c.nodes {
+		w := c.worker(n, sizes)
+		w.Cluster, w.restPerSnapshot = c, longestRest
+		workers = append(workers, w)
+	}
+	return func() (err error) {
+		for _, w := range workers {
+			err = errors.Join(err, w.ApplyRules(c.t.Context()))
+		}
+		return err
 	}
 }
 
@@ -202,15 +210,15 @@ func TestAPassListsOnlyWhatHasChanged(t *testing.T) {
 			t.Fatalf("%s, a pass has listed %d snapshots and left %d; want %d and 200", when, c.listed, len(c.live()), want)
 		}
 	}
-	wantListed("at first", 200)
+	wantListed("at first", 100) // no checkpoints, since no sandbox has too many
 	wantListed("with no change", 0)
 	sandboxes[7].save(map[string]string{"box": "all"})
-	wantListed("after a checkpoint", 1+3)
+	wantListed("after a checkpoint", 3)
 	must(c.publish(c.nodes[1], "", 0, &api.PublishRequest{BeganUnixMs: c.now, BeganConfirmed: true, Labels: map[string]string{"box": "7"}}))
 	wantListed("after a push", 1+3)
 	wantListed("with no further change", 0)
 	c.pass(200 * usualRest * time.Millisecond)
-	wantListed("when a full pass is due", 200)
+	wantListed("when a full pass is due", 100)
 }
 
 func TestARuleByAgeListsOnlyTheOldest(t *testing.T) {

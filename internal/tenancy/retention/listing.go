@@ -58,6 +58,8 @@ type listing struct {
 	now       int64
 	once      bool // it is for Prune
 	withSizes bool
+	// leavesCheckpoints says that their own shards apply keep-last to the sandboxes' checkpoints.
+	leavesCheckpoints bool
 
 	sideBySide task.Runner
 	afterPage  func(*page)   // may be nil

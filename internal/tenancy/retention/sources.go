@@ -127,7 +127,8 @@ type page struct {
 	shard     uint32
 	snapshots []*api.Snapshot
 	next      string // the token of the next; a reader clears it to end the source
-	settled   string // as in api.ListSnapshotsResponse
+	leftOut   int64  // how many checkpoints the shard has left out
+	last      string // the ID of its last snapshot, even if that is left out
 	err       error  // that ends the source too
 }
 
@@ -164,7 +165,7 @@ func (l *listing) fetch(ctx context.Context, sources []source) []page {
 	// slow store. That is no reason to pause afterwards, or retention would multiply every outage.
 	examined := 0
 	for _, page := range pages {
-		examined = max(examined, len(page.snapshots))
+		examined = max(examined, len(page.snapshots)+int(page.leftOut))
 		if page.next != "" { // a filter may have left out most of them
 			examined = l.sizes.Page
 		}
@@ -175,15 +176,22 @@ func (l *listing) fetch(ctx context.Context, sources []source) []page {
 
 func (l *listing) fetchOne(ctx context.Context, from source) page {
 	keepsLast := l.rule.GetKeepLast() > 0
-	reply, err := call(ctx, l.cluster.ListShardSnapshots, &api.ListShardSnapshotsRequest{Shard: from.shard, Among: from.among, Request: &api.ListSnapshotsRequest{
+	req := &api.ListSnapshotsRequest{
 		Namespace: l.namespace, Labels: l.labels, WithMissing: true, Sizes: l.withSizes,
 		FindPushes: keepsLast, OnlyIfIntact: keepsLast && l.once, PageSize: int32(l.sizes.Page), PageToken: from.token,
-	}})
+	}
+	reply, err := call(ctx, l.cluster.ListShardSnapshots, &api.ListShardSnapshotsRequest{
+		Shard: from.shard, Among: from.among, Request: req, WithoutCheckpoints: keepsLast && l.leavesCheckpoints,
+	})
 	if err != nil {
 		return page{shard: from.shard, err: during(fmt.Sprint("listing shard ", from.shard), err)}
 	}
 	if from.has != nil {
 		reply.Snapshots = slices.DeleteFunc(reply.Snapshots, func(s *api.Snapshot) bool { return !from.has(s) })
 	}
-	return page{shard: from.shard, snapshots: reply.Snapshots, next: reply.NextPageToken, settled: reply.SettledThrough}
+	listed := page{shard: from.shard, snapshots: reply.Snapshots, next: reply.NextPageToken, leftOut: reply.LeftOut, last: reply.LastLeftOut}
+	if n := len(reply.Snapshots); n > 0 { // A shard's IDs sort by their serials.
+		listed.last = max(listed.last, reply.Snapshots[n-1].Id)
+	}
+	return listed
 }

@@ -25,8 +25,8 @@ const (
 	pauseFactor, longestInterval = 4, time.Hour
 )
 
-// A Worker runs retention for one epoch of a shard. It deletes the shard's own expired snapshots.
-// It also applies the rules of its share of the namespaces, on all shards. Two workers may apply
+// A Worker runs retention for one epoch of a shard. It deletes the shard's own expired snapshots, and applies keep-last to its
+// own sandboxes. It also applies the rest of the rules of its share of the namespaces, on all shards. Two workers may apply
 // one rule at once, because neither ever deletes the newest that it sees.
 type Worker struct {
 	Shard   ids.Shard
@@ -42,8 +42,11 @@ type Worker struct {
 	SideBySide  task.Runner // runs the calls to shards; it may be nil
 	Rest        *task.Rest  // that of the shard's tasks; it may be nil
 
-	watches map[string]*watch // by namespace; only the passes over the rules use it
-	lanes   *lanes            // without them, Expire waits for the checkpoints too
+	watches   map[string]*watch        // by namespace; only the passes over the rules use it
+	sandboxes map[string]*sandboxWatch // the same, for the passes over this shard's sandboxes
+	lanes     *lanes                   // without them, Expire waits for the checkpoints too
+	// restPerSnapshot replaces usualRest, unless it is 0.
+	restPerSnapshot int64
 
 	stalls task.Stalls
 }
@@ -53,6 +56,7 @@ func (w *Worker) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { w.keepExpiring(ctx) })
 	wg.Go(func() { w.keepApplyingRules(ctx) })
+	wg.Go(func() { w.keepApplyingToSandboxes(ctx) })
 	wg.Wait()
 }
 
@@ -155,10 +159,21 @@ func (w *Worker) pauseAfter(took, listed time.Duration) time.Duration {
 	return max(w.Interval, min(pauseFactor*listed-(took-listed), longestInterval))
 }
 
-// ApplyRules makes one pass over each of this shard's namespaces that has a rule.
+// ApplyRules makes one pass over this shard's sandboxes, and one over each of its namespaces that has a rule.
 func (w *Worker) ApplyRules(ctx context.Context) error {
+	watches, now, failure := w.sandboxWatches(ctx)
+	for _, m := range watches {
+		failure = cmp.Or(failure, w.applyToSandboxes(ctx, w.Cluster, m, now))
+	}
 	_, err := w.applyRules(ctx, w.Cluster)
-	return err
+	return cmp.Or(failure, err)
+}
+
+func (w *Worker) newPass(cluster Cluster, namespace string, known *watch) *pass {
+	return &pass{
+		listing: listing{cluster: cluster, sizes: w.Sizes, namespace: namespace, sideBySide: w.SideBySide},
+		watch:   known, restPerSnapshot: cmp.Or(w.restPerSnapshot, usualRest),
+	}
 }
 
 // applyRules also returns for how long it has listed.
@@ -177,10 +192,8 @@ func (w *Worker) applyRules(ctx context.Context, cluster Cluster) (listed time.D
 	w.watches = map[string]*watch{}
 	var failure error
 	for _, namespace := range namespaces {
-		p := &pass{
-			listing: listing{cluster: cluster, sizes: w.Sizes, namespace: namespace, sideBySide: w.SideBySide},
-			watch:   cmp.Or(earlier[namespace], &watch{}), restPerSnapshot: usualRest,
-		}
+		p := w.newPass(cluster, namespace, cmp.Or(earlier[namespace], &watch{}))
+		p.leavesCheckpoints = true
 		if err := p.apply(ctx, now); err != nil && failure == nil {
 			failure = fmt.Errorf("the namespace %q: %w", namespace, err)
 		}
@@ -193,13 +206,17 @@ func (w *Worker) applyRules(ctx context.Context, cluster Cluster) (listed time.D
 	return listed, failure
 }
 
-func (w *Worker) ownNamespaces() (own []string, _ error) {
+func (w *Worker) ownNamespaces() ([]string, error) {
+	shards := uint32(max(w.Arbiter.Committed().State().Shards, 1))
+	return w.namespacesWithRules(func(namespace string) bool { return crc32.ChecksumIEEE([]byte(namespace))%shards == uint32(w.Shard) })
+}
+
+func (w *Worker) namespacesWithRules(wanted func(namespace string) bool) (own []string, _ error) {
 	view := w.Arbiter.Committed()
-	shards := uint32(max(view.State().Shards, 1))
 	for after := ""; ; {
 		namespaces, next := view.Usage().NamespacesWithRules(after, w.Sizes.Page)
 		for _, namespace := range namespaces {
-			if crc32.ChecksumIEEE([]byte(namespace))%shards == uint32(w.Shard) {
+			if wanted(namespace) {
 				own = append(own, namespace)
 			}
 		}

@@ -1297,8 +1297,10 @@ export interface ListSnapshotsRequest {
 export interface ListSnapshotsResponse {
   snapshots: Snapshot[];
   nextPageToken: string;
-  /** Only between nodes. If it is set, a publish that is under way may still add a snapshot with a later ID than this, and none with an earlier one. */
-  settledThrough: string;
+  /** only between nodes: how many checkpoints the page would otherwise have had */
+  leftOut: number;
+  /** the ID of the last of those */
+  lastLeftOut: string;
 }
 
 export interface ListVolumesRequest {

@@ -1039,7 +1039,8 @@ const schema: Schema = {
   ListSnapshotsResponse: {
     snapshots: { type: "Snapshot", shape: "list" },
     nextPageToken: { type: "string" },
-    settledThrough: { type: "string" },
+    leftOut: { type: "number" },
+    lastLeftOut: { type: "string" },
   },
   ListVolumesRequest: {
     startedUnixMs: { type: "number" },

@@ -1392,8 +1392,10 @@ class ListSnapshotsRequest:
 class ListSnapshotsResponse:
     snapshots: list[Snapshot] = field(default_factory=list)
     next_page_token: str = ""
-    settled_through: str = ""
-    """Only between nodes. If it is set, a publish that is under way may still add a snapshot with a later ID than this, and none with an earlier one."""
+    left_out: int = 0
+    """only between nodes: how many checkpoints the page would otherwise have had"""
+    last_left_out: str = ""
+    """the ID of the last of those"""
 
 
 @dataclass(frozen=True, kw_only=True)
