@@ -19,6 +19,8 @@ type Table struct {
 	EchoP99 float64 `json:"echo_p99_ms"`
 	Rows    []Row   `json:"rows"`
 	// These are for each reference that was served.
+	// MostCalls has, for each method, how many calls a second the node with the most of them answered.
+	MostCalls     map[string]float64 `json:"most_calls_per_s"`
 	Calls         map[string]float64 `json:"calls_per_reference"`
 	StoreRequests map[string]float64 `json:"store_requests_per_reference"`
 	// CallMillis is the mean time from a call's arrival at a node until its reply.
@@ -71,18 +73,20 @@ func Summarise(samples []Sample, from, to time.Time, referencesPerSecond float64
 		}
 	}
 	byRole := map[string][]rates{}
-	sum := Totals{}
+	sum, most := Totals{}, Totals{}
 	for name, own := range bySubject {
 		r := rates{name, own[0].Role, ratesIn(own)}
 		byRole[r.role] = append(byRole[r.role], r)
 		for key, rate := range r.of {
 			sum[key] += rate
+			most[key] = max(most[key], rate)
 		}
 	}
 	perReference := 1 / max(referencesPerSecond, 1)
 	t := Table{
 		EchoP50: echoes.Millis(0.5), EchoP99: echoes.Millis(0.99),
 		Calls: sum.under(calls, perReference), StoreRequests: sum.under(storeRequests, perReference), CallMillis: map[string]float64{},
+		MostCalls: most.under(calls, 1),
 	}
 	for method := range t.Calls {
 		t.CallMillis[method] = round(1e3 * sum[callSeconds+method] / sum[calls+method])
@@ -166,15 +170,17 @@ func (t Table) Print(w io.Writer) {
 	for _, r := range t.Rows {
 		fmt.Fprintf(w, "| %d × %s | %s | %g | %g | %g, on %s | %g |\n", r.Count, r.Role, r.Measure, r.Median, r.P90, r.Most, r.MostOn, r.PerReference)
 	}
-	var callsText, storeText []string
+	var callsText, mostText, storeText []string
 	for _, method := range mostFirst(t.Calls) {
 		callsText = append(callsText, fmt.Sprintf("%s %g (%g ms)", method, t.Calls[method], t.CallMillis[method]))
+		mostText = append(mostText, fmt.Sprintf("%s %.0f", method, t.MostCalls[method]))
 	}
 	for _, kind := range mostFirst(t.StoreRequests) {
 		storeText = append(storeText, fmt.Sprintf("%s %g", kind, t.StoreRequests[kind]))
 	}
 	fmt.Fprintf(w, "\n- An echo took %.1f ms, and %.1f ms at the p99.\n", t.EchoP50, t.EchoP99)
 	fmt.Fprintf(w, "- Calls that nodes answered for a reference, relayed ones twice, with their mean time there: %s.\n", strings.Join(callsText, ", "))
+	fmt.Fprintf(w, "- The most that one node answered in a second: %s.\n", strings.Join(mostText, ", "))
 	fmt.Fprintf(w, "- Store requests for a reference: %s.\n", strings.Join(storeText, ", "))
 }
 
