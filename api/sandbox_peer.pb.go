@@ -316,6 +316,7 @@ type LookUpSourceRequest struct {
 	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`                 // as in CreateSandboxRequest
 	ForPin        bool                   `protobuf:"varint,50,opt,name=for_pin,json=forPin,proto3" json:"for_pin,omitempty"` // it is a snapshot, which another shard is about to pin
 	Authorised    bool                   `protobuf:"varint,51,opt,name=authorised,proto3" json:"authorised,omitempty"`       // that pin is allowed, so the snapshot's head is to be lent
+	Uses          uint32                 `protobuf:"varint,52,opt,name=uses,proto3" json:"uses,omitempty"`                   // how many pins and forks the asking node has granted under its last lease
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +372,13 @@ func (x *LookUpSourceRequest) GetAuthorised() bool {
 	return false
 }
 
+func (x *LookUpSourceRequest) GetUses() uint32 {
+	if x != nil {
+		return x.Uses
+	}
+	return 0
+}
+
 // What a new sandbox starts from.
 type SandboxSource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -382,6 +390,8 @@ type SandboxSource struct {
 	Missing       bool                   `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`    // as in Snapshot
 	Marks         []*Mark                `protobuf:"bytes,50,rep,name=marks,proto3" json:"marks,omitempty"`        // only for a pin
 	Lent          bool                   `protobuf:"varint,51,opt,name=lent,proto3" json:"lent,omitempty"`         // its shard knows that others may grant pins of its head
+	Leased        bool                   `protobuf:"varint,52,opt,name=leased,proto3" json:"leased,omitempty"`     // the asking node may rely on this answer for a short time; see package loans
+	Hot           bool                   `protobuf:"varint,53,opt,name=hot,proto3" json:"hot,omitempty"`           // as in PinResponse
 	Popular       bool                   `protobuf:"varint,7,opt,name=popular,proto3" json:"popular,omitempty"`    // it is a snapshot from which many sandboxes have started, so its links should linger
 	Group         uint64                 `protobuf:"varint,8,opt,name=group,proto3" json:"group,omitempty"`        // of the shard that answers
 	unknownFields protoimpl.UnknownFields
@@ -470,6 +480,20 @@ func (x *SandboxSource) GetMarks() []*Mark {
 func (x *SandboxSource) GetLent() bool {
 	if x != nil {
 		return x.Lent
+	}
+	return false
+}
+
+func (x *SandboxSource) GetLeased() bool {
+	if x != nil {
+		return x.Leased
+	}
+	return false
+}
+
+func (x *SandboxSource) GetHot() bool {
+	if x != nil {
+		return x.Hot
 	}
 	return false
 }
@@ -701,13 +725,14 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1e.tidemark.v1.GetSandboxRequestR\arequest\"n\n" +
 	"\x19ListShardSandboxesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSandboxesRequestR\arequest\"f\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSandboxesRequestR\arequest\"z\n" +
 	"\x13LookUpSourceRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x17\n" +
 	"\afor_pin\x182 \x01(\bR\x06forPin\x12\x1e\n" +
 	"\n" +
 	"authorised\x183 \x01(\bR\n" +
-	"authorised\"\xa1\x02\n" +
+	"authorised\x12\x12\n" +
+	"\x04uses\x184 \x01(\rR\x04uses\"\xcb\x02\n" +
 	"\rSandboxSource\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1f\n" +
@@ -717,7 +742,9 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\arefusal\x18\x05 \x01(\rR\arefusal\x12\x18\n" +
 	"\amissing\x18\x06 \x01(\bR\amissing\x12'\n" +
 	"\x05marks\x182 \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12\x12\n" +
-	"\x04lent\x183 \x01(\bR\x04lent\x12\x18\n" +
+	"\x04lent\x183 \x01(\bR\x04lent\x12\x16\n" +
+	"\x06leased\x184 \x01(\bR\x06leased\x12\x10\n" +
+	"\x03hot\x185 \x01(\bR\x03hot\x12\x18\n" +
 	"\apopular\x18\a \x01(\bR\apopular\x12\x14\n" +
 	"\x05group\x18\b \x01(\x04R\x05group\"\xe7\x01\n" +
 	"\x0ePinBaseRequest\x121\n" +

@@ -53,6 +53,36 @@ func TestAnotherShardGrantsAPinUntilItsSnapshotIsDeleted(t *testing.T) {
 	w.waitUntilEmpty()
 }
 
+func TestNoLeaseOutlastsTheDeletionOfItsSnapshot(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 3, 2, time.Hour))
+	snapshots := w.publishOnEveryShard()
+	hot := &api.PinRequest_Snapshot{Snapshot: snapshots[1].Id}
+	pin := func() error {
+		pinned, err := w.sdk.Raw().Pin(w.ctx, &api.PinRequest{Token: ids.NewToken().For(0).String(), Holder: w.host.ID(), Target: hot})
+		if err == nil {
+			_, err = w.sdk.Raw().Release(w.ctx, &api.ReleaseRequest{Hold: pinned.Hold.Id})
+		}
+		return err
+	}
+	for range 20 { // That makes it popular.
+		w.check(pin())
+	}
+	// A crowd keeps the lease renewed, and must not keep the snapshot from being deleted.
+	crowd := make(chan error, 1)
+	go func() {
+		err := pin()
+		for err == nil {
+			err = pin()
+		}
+		crowd <- err
+	}()
+	w.delete(snapshots[1])
+	w.wantError(pin(), api.SnapshotDeleted)
+	w.wantError(failure(w.sdk.CreateSandbox(w.ctx, "late/fork", client.SandboxOptions{Source: hot.Snapshot})), api.SnapshotDeleted)
+	w.wantError(<-crowd, api.SnapshotDeleted)
+}
+
 func TestASchedulersGrantsSpreadAHotSnapshot(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startClusterWithSandboxes(t, config.EngineRaft, true))

@@ -17,7 +17,7 @@ const (
 	// A snapshot counts as hot for about this long. Its pins then go to its own shard again, which says whether it still is.
 	hotFor = time.Minute
 	// A scheduler sees no reply that would say so. It asks about a snapshot that it grants twice within a second or two,
-	// once in askAgainAfter. It need not ask if it grants manyTokens a second by itself.
+	// once in askAgainAfter at most. It need not ask if it grants manyTokens a second by itself.
 	askAgainAfter = 5 * time.Second
 	manyTokens    = 100
 	// Other schedulers may grant the snapshot too. All choose among the same few shards, so that their links are shared.
@@ -29,9 +29,15 @@ type hotSnapshots struct {
 	until          map[string]time.Time
 	counted        time.Time
 	tokens, before map[string]int // since then, and in the second before
-	asked          map[string]time.Time
+	asked          map[string]question
 	// granted has when each shard last granted a pin.
 	granted map[uint32]time.Time
+}
+
+// A question is a Router's last one about a snapshot. Its tokens are the Router's rate at that time.
+type question struct {
+	at     time.Time
+	tokens int
 }
 
 func (h *hotSnapshots) notePinned(shard int, snapshot string, isHot bool, now time.Time) {
@@ -86,17 +92,19 @@ func (h *hotSnapshots) proven(now time.Time) (shards []uint32) {
 	return shards
 }
 
-// takeTurnToAsk reports whether it is time to ask about a snapshot.
-func (h *hotSnapshots) takeTurnToAsk(snapshot string, now time.Time) bool {
+// takeTurnToAsk reports whether it is time to ask about a snapshot. An answer stands for longer unless the Router's own rate has doubled.
+func (h *hotSnapshots) takeTurnToAsk(snapshot string, tokens int, now time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if now.Sub(h.asked[snapshot]) < askAgainAfter {
+	last := h.asked[snapshot]
+	age, hasDoubled := now.Sub(last.at), tokens >= 2*last.tokens
+	if age < askAgainAfter || age < hotFor/2 && !hasDoubled {
 		return false
 	}
 	if h.asked == nil || len(h.asked) >= mostPopular {
-		h.asked = map[string]time.Time{}
+		h.asked = map[string]question{}
 	}
-	h.asked[snapshot] = now
+	h.asked[snapshot] = question{now, tokens}
 	return true
 }
 
@@ -115,7 +123,7 @@ func (r *Router) TokenToGrant(ctx context.Context, snapshot string) ids.Token {
 	now := time.Now()
 	tokens := r.hot.countToken(snapshot, now)
 	if tokens < manyTokens && !r.hot.isHot(snapshot, now) {
-		if tokens > 1 && r.hot.takeTurnToAsk(snapshot, now) {
+		if tokens > 1 && r.hot.takeTurnToAsk(snapshot, tokens, now) {
 			go r.askWhetherHot(snapshot)
 		}
 		return ids.NewToken()

@@ -98,7 +98,10 @@ func (r *Router) NotePopular(layer string) {
 // TokenToAdd returns a new token for an AddLayers with no `beside`. The parent is empty for a new chain.
 // If the token names no shard, the layers go where the cluster puts them.
 func (r *Router) TokenToAdd(ctx context.Context, parent string) ids.Token {
-	if parent != "" && !r.spreader.isPopular(parent) {
+	if parent == "" {
+		return r.tokenForRoot(ctx)
+	}
+	if !r.spreader.isPopular(parent) {
 		return ids.NewToken()
 	}
 	shard, found := r.chooseShard(r.spreader.proven(time.Now()))
@@ -109,6 +112,18 @@ func (r *Router) TokenToAdd(ctx context.Context, parent string) ids.Token {
 		return ids.NewToken()
 	}
 	return ids.NewToken().For(ids.Shard(shard))
+}
+
+// tokenForRoot has no preference among the shards that are well. A root's descendants mostly stay on its shard, and one
+// machine may build all of a fleet's templates. If it preferred its own nodes, two or three shards would get all their pins.
+func (r *Router) tokenForRoot(ctx context.Context) ids.Token {
+	open := r.openShards(ctx)
+	for _, i := range rand.Perm(len(open)) {
+		if shard, isUp := r.chooseShard(open[i : i+1]); isUp {
+			return ids.NewToken().For(ids.Shard(shard))
+		}
+	}
+	return ids.NewToken()
 }
 
 func (s *spreader) isPopular(layer string) bool {

@@ -253,6 +253,12 @@ func (l *Loop) decide(d detour) {
 			return
 		}
 	}
+	if onLoan, mustWait := l.refusal.(catalog.OnLoan); mustWait {
+		l.refusal = l.postpone(d, onLoan.Left)
+		if l.refusal == nil {
+			return
+		}
+	}
 	if l.refusal == nil {
 		l.open = append(l.open, r)
 		l.bytes += written

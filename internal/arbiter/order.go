@@ -32,6 +32,8 @@ type Settings struct {
 	FullMarkOnly bool
 	// ShardsInUse is for schema.Env. It may be nil.
 	ShardsInUse *atomic.Int32
+	// Leases is for schema.Env too.
+	Leases schema.Leases
 	// Rest is stirred by each decision that changes anything, except housekeeping. It may be nil.
 	Rest *task.Rest
 	// CatchUp is housekeeping that comes before the decisions of a shard that has slept. It may be nil.
@@ -111,6 +113,7 @@ func (o *Order) decide(decide func(*catalog.Tx), answer func(error)) {
 		FullMarkOnly: o.settings.FullMarkOnly,
 		Crowding:     o.crowding(),
 		ShardsInUse:  o.shardsInUse(),
+		Leases:       o.settings.Leases,
 	})
 	decide(tx)
 	if o.uncommitted+tx.Issued() > schema.MostUncommitted { // The next epoch skips only that many (G21).

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -9,7 +10,8 @@ import (
 
 // A pin whose token names another shard than its snapshot's is borrowed: the named shard grants it, on its link to the
 // snapshot's head. The link keeps the bytes (I10). The snapshot's own shard is asked about it after the pin has
-// arrived, so a deletion refuses every later pin. See lab/model/borrow.go and journal/hot-snapshots.md.
+// arrived, or has given a lease that is still in force then. So a deletion refuses every later pin.
+// See lab/model/borrow.go, package loans and journal/hot-snapshots.md.
 
 // Lent is what a snapshot's shard has said about it.
 type Lent struct {
@@ -17,6 +19,39 @@ type Lent struct {
 	Head schema.Base
 	// Refusal is why the snapshot cannot be pinned, or nil.
 	Refusal error
+	// Popular says that the link should linger.
+	Popular bool
+}
+
+// An OnLoan error aborts a decision that would delete a snapshot which other shards may still pin without asking.
+// The arbiter runs it again once the time has passed.
+type OnLoan struct{ Left time.Duration }
+
+func (OnLoan) Error() string {
+	return "other shards may grant pins of the snapshot for another moment; retry"
+}
+
+// RecallLeases returns how long the deletion of a snapshot must wait for its leases, and keeps it from getting new ones.
+func RecallLeases(v *schema.View, state *schema.State, leases schema.Leases, id ids.Snapshot) time.Duration {
+	const untilServing = 500 * time.Millisecond
+	if leases == nil {
+		return 0
+	}
+	isLent := func() bool {
+		snapshot, gone := v.BriefSnapshot(id)
+		if gone != nil {
+			return v.Err() != nil
+		}
+		layer, _ := v.LayerOrLink(snapshot.Head.Serial)
+		return layer.Lent || v.Err() != nil
+	}
+	if state.Serving() == nil {
+		return leases.Recall(id.Serial, isLent)
+	}
+	if isLent() { // The history that this one replaces may still be giving leases.
+		return untilServing
+	}
+	return 0
 }
 
 // borrow decides a new pin on another shard's snapshot. The error may be NeedLink.
@@ -33,6 +68,9 @@ func (tx *Tx) borrow(req Request, lent Lent) (schema.TokenRecord, error) {
 	}
 	if !tx.State.EpochShipped() && !tx.Referenced(link.ID.Serial) { // as in pinnableLayer (G10)
 		return schema.TokenRecord{}, schema.ErrNewEpoch
+	}
+	if lent.Popular {
+		tx.keepLingering(link)
 	}
 	lent.Head.Row = link.ID.Serial
 	return tx.HoldLinkedBase(req, lent.Head)

@@ -2,8 +2,8 @@ package catalog
 
 import "github.com/tidemark/tidemark/internal/catalog/schema"
 
-// A fork that needs a new link waits for the bucket twice. So the link to a popular template is not condemned as soon
-// as its last fork has gone. That only keeps more than is needed, so no invariant depends on it (journal/idle-links.md).
+// A fork or a pin that needs a new link waits for the bucket. So the link to a popular template is not condemned as soon
+// as its last reference has gone. That only keeps more than is needed, so no invariant depends on it (journal/idle-links.md).
 
 // linkLinger is for how many milliseconds such a link is kept. The template's layers are reclaimed that much later.
 const linkLinger = 20_000
@@ -14,6 +14,14 @@ func idleLinkKey(serial uint64) schema.Key { return schema.Table(schema.TableIdl
 func isDue(idleSince schema.Pointer, now int64) bool {
 	idleFor := now - int64(idleSince.To)
 	return idleFor >= linkLinger || idleFor <= -linkLinger
+}
+
+// keepLingering marks a link as one to a popular template.
+func (tx *Tx) keepLingering(link schema.Layer) {
+	if !link.Lingers {
+		link.Lingers = true
+		tx.PutLayer(link)
+	}
 }
 
 // letLinger reports whether a proposed row that has no reference stays for now. If so, IdleLinksDue will return it.

@@ -31,9 +31,8 @@ func (tx *Tx) KeepBase(box *schema.Sandbox, request ids.Token, isPopular bool, a
 	if err := tx.requireWhole(row.ID); err != nil {
 		return err
 	}
-	if row.IsLink && isPopular && !row.Lingers {
-		row.Lingers = true
-		tx.PutLayer(row)
+	if row.IsLink && isPopular {
+		tx.keepLingering(row)
 	}
 	box.Base.Row = row.ID.Serial
 	tx.PutReference(box.Reference())

@@ -191,6 +191,10 @@ func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint
 	if s.Intent > cleared {
 		return s.Intent
 	}
+	if left := RecallLeases(&tx.View, tx.State, tx.Env.Leases, id); left > 0 {
+		tx.Abort(OnLoan{left})
+		return 0
+	}
 	if kept := tx.keepInTrash(s); !kept {
 		tx.ForgetRefusedDeletion(id.Serial)
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark/tidemark/internal/events"
 	"github.com/tidemark/tidemark/internal/hosts"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/loans"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/shard"
@@ -49,10 +50,11 @@ func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
 }
 
 func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) error {
+	lender := new(loans.Lender)
 	settings := arbiter.Settings{
 		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time, StoreLag: n.layers.TimeLag,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
-		Rest: new(task.Rest), CatchUp: n.sleepers.tellLoads, ShardsInUse: &n.shardsInUse,
+		Rest: new(task.Rest), CatchUp: n.sleepers.tellLoads, ShardsInUse: &n.shardsInUse, Leases: lender,
 	}
 	if replicated, ok := rows.(engine.Crowdable); ok {
 		settings.Crowding = replicated.Crowding
@@ -93,7 +95,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), EngineGroup: engine.Group(rows.Term()), Announce: owner.EnsureRecord,
 			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide,
 			StoreIsDistant: n.layers.IsDistant, Submit: loop.Submit,
-			Batches: n.batches, Sleep: clock.Sleep, Rest: settings.Rest,
+			Batches: n.batches, Lender: lender, Borrower: n.borrower, Sleep: clock.Sleep, Rest: settings.Rest,
 		},
 		Loop: loop, Owner: owner,
 		Collector: &collector.Collector{

@@ -29,6 +29,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/postgres"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/events"
+	"github.com/tidemark/tidemark/internal/loans"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/server"
@@ -47,6 +48,7 @@ type node struct {
 	engine     engine.Engine
 	router     *server.Router
 	batches    *shard.Batches
+	borrower   *loans.Borrower
 	eventCache *events.Cache
 	health     health.Registry
 	hosts      auth.HostList
@@ -118,6 +120,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.router = server.NewRouter(c, n.layers.Repository(), n.engine, n.credential)
 	n.router.Store = n.layers
 	n.batches = &shard.Batches{VerifySoon: n.layers.VerifySoon, Peers: n.router.Peers()}
+	n.borrower = &loans.Borrower{Ask: n.router.Peers().LookUpSource}
 	n.router.Buckets = n.layers
 	n.router.LacksStore = n.lacksStore
 	n.comparison = n.compareBuckets()

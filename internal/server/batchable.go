@@ -35,6 +35,9 @@ func (m method[Req, Reply]) asIfBatched(l *Local, ctx context.Context, req *Req)
 		return m.local(l, ctx, req)
 	}
 	message, err := l.Run(ctx, call)
+	if asker, asks := call.(shard.Asker); asks {
+		noteGroups(ctx, withGroup(" ", asker)[1:])
+	}
 	reply, _ := any(message).(*Reply) // There is none after an error.
 	return reply, err
 }

@@ -162,7 +162,7 @@ func (c calls) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (
 	ask := func(ctx context.Context) (*api.SandboxSource, error) {
 		return via((*Local).LookUpSource, (*peer).LookUpSource).routed(ctx, c, req)
 	}
-	if c.inbound {
+	if c.inbound || req.Uses > 0 { // A node renews each lease only once at a time.
 		return ask(ctx)
 	}
 	return c.sources.read(ctx, sourceQuestion{req.Source, req.ForPin, req.Authorised}, ask)

@@ -4,41 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/grants"
 )
 
-// This file has both ends of a borrowed pin; see catalog/borrow.go.
-
-// lend answers LookUpSource for such pins.
-func (s *Shard) lend(ctx context.Context, id ids.Snapshot, isAuthorised bool) (*api.SandboxSource, error) {
-	s.replacements.beforePinning(ctx, id, s.Admission.readersWait)
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.SandboxSource, error) {
-		snapshot, err := tx.Snapshot(id)
-		refusal, refused := errors.AsType[schema.Refusal](err)
-		if err != nil && !refused {
-			return nil, err
-		}
-		reply := &api.SandboxSource{Refusal: uint32(refusal)}
-		if refusal != schema.UnknownSnapshot { // A tombstone has these too, for retries.
-			reply.Layer, reply.Namespace, reply.Marks = snapshot.Head.String(), snapshot.Namespace, marksReply(policy.MarksOf(snapshot))
-		}
-		if !refused {
-			tx.AllowEarly()
-			tx.RestsOn(snapshot.Stamp)
-			reply.Lent = tx.NoteLent(snapshot.Head, isAuthorised)
-			reply.WrappedKey, reply.Missing = []byte(snapshot.Key), !tx.Whole(tx.State, snapshot.Head)
-		}
-		return reply, tx.State.Serving()
-	})
-}
+// This file has the borrower's end of a borrowed pin; see lend.go, and catalog/borrow.go.
 
 // A loan is the answer of a snapshot's shard, for one try of a pin.
 type loan struct {
@@ -55,9 +32,27 @@ func (s *Shard) borrows(pin *catalog.Pin) bool {
 	return namesShard && pin.Snapshot.Serial != 0 && pin.Snapshot.Shard != s.ID
 }
 
-func (s *Shard) askForLoan(ctx context.Context, snapshot string, isAuthorised bool) (*loan, error) {
-	question := &api.LookUpSourceRequest{Source: snapshot, ForPin: true, Authorised: isAuthorised}
+// askAboutSource is LookUpSource, unless the node has a lease.
+func (s *Shard) askAboutSource(ctx context.Context, question *api.LookUpSourceRequest) (*api.SandboxSource, error) {
+	if leased := s.Borrower.Find(question.Source); leased != nil {
+		return leased, nil
+	}
+	asked := time.Now()
 	answer, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpSource, question)
+	s.Borrower.Note(question.Source, answer, asked)
+	return answer, err
+}
+
+// AskedGroup implements Asker.
+func (c *pinCall) AskedGroup() (ids.Shard, uint64) {
+	if c.loan == nil {
+		return 0, 0
+	}
+	return c.pin.Snapshot.Shard, c.loan.answer.Group
+}
+
+func (s *Shard) askForLoan(ctx context.Context, snapshot string, isAuthorised bool) (*loan, error) {
+	answer, err := s.askAboutSource(ctx, &api.LookUpSourceRequest{Source: snapshot, ForPin: true, Authorised: isAuthorised})
 	if api.ReasonOf(err) == api.NotFound { // There is no such shard.
 		answer, err = &api.SandboxSource{Refusal: uint32(schema.UnknownSnapshot)}, nil
 	}
@@ -67,6 +62,7 @@ func (s *Shard) askForLoan(ctx context.Context, snapshot string, isAuthorised bo
 	f := newForm("loan")
 	l := &loan{snapshot: snapshot, answer: answer}
 	l.lent.Head = schema.Base{Layer: optional(f, "layer", answer.Layer, ids.ParseLayer), Key: string(answer.WrappedKey)}
+	l.lent.Popular = answer.Popular
 	if answer.Refusal != 0 {
 		l.lent.Refusal = schema.Refusal(answer.Refusal)
 	} else if answer.Missing {
@@ -127,7 +123,7 @@ func (c *pinCall) borrowedReply(ctx context.Context, decided error) (proto.Messa
 		return nil, err
 	}
 	if !c.hold.Released {
-		reply.Marks, reply.Popular = c.loan.answer.Marks, true
+		reply.Marks, reply.Popular, reply.Hot = c.loan.answer.Marks, true, c.loan.answer.Hot
 	}
 	return reply, nil
 }

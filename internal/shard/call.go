@@ -37,7 +37,7 @@ type Gatherer interface {
 	StartGather(b *batch.Batch, next batch.Step) bool
 }
 
-// An Asker is a Gatherer whose reply may rest on an answer that StartGather has got, and that no context of the call has seen.
+// An Asker is a Call whose reply may rest on an answer that no context of the call has seen: a leased one, or that of StartGather.
 type Asker interface {
 	// AskedGroup returns the group that gave that answer, which the reply must name too (G19), or 0. Call it only after Decide.
 	AskedGroup() (ids.Shard, uint64)
@@ -54,9 +54,10 @@ func (s *Shard) NewCall(request proto.Message) Call {
 	case *api.OpenNewSandboxRequest:
 		return &openNewCall{s: s, req: req.GetRequest(), anchors: req.Anchors}
 	case *api.LookUpSourceRequest:
-		if !req.ForPin {
-			return s.Sandboxes().newSourceCall(req)
+		if req.ForPin {
+			return &lendCall{s: s, req: req}
 		}
+		return s.Sandboxes().newSourceCall(req)
 	case *api.LookUpHoldRequest:
 		return s.newCitedHoldCall(req)
 	case *api.ConfirmSandboxRequest:

@@ -7,9 +7,9 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
-// A snapshot is hot while its shard grants busyPins of popular snapshots a second, and at least hotPins are of that one.
-// A borrowed pin takes longer and needs two shards, and fewer would not pay for their links.
-const busyPins, hotPins = 1000, 25
+// A snapshot is hot while its shard's popular snapshots get busyPins a second, and at least hotPins are of that one.
+// Pins that other shards grant count too. A borrowed pin needs two shards, and fewer would not pay for their links.
+const busyPins, hotPins = 500, 25
 
 // heat counts the pins of popular snapshots. It affects only placement, so it may be wrong.
 type heat struct {
@@ -38,17 +38,17 @@ func (c *pinCount) rate(now time.Time) int32 {
 	return max(c.pins, c.before)
 }
 
-// note counts a pin, and reports whether its snapshot is hot.
-func (h *heat) note(snapshot uint64, now time.Time) bool {
+// note counts some pins, and reports whether their snapshot is hot.
+func (h *heat) note(snapshot uint64, pins int32, now time.Time) bool {
 	h.mu.Lock()
 	h.all.rate(now)
-	h.all.pins++
+	h.all.pins += pins
 	slot := schema.Slot(h.slots[:], snapshot)
 	if isFree := slot.rate(now) == 0; isFree || slot.snapshot == snapshot {
 		slot.snapshot = snapshot
-		slot.pins++
+		slot.pins += pins
 	} else { // The busier of two snapshots keeps the slot.
-		slot.pins, slot.before = max(slot.pins-1, 0), max(slot.before-1, 0)
+		slot.pins, slot.before = max(slot.pins-pins, 0), max(slot.before-pins, 0)
 	}
 	h.mu.Unlock()
 	return h.isHot(snapshot, now)

@@ -10,10 +10,10 @@ func TestOnlyASnapshotThatKeepsItsShardBusyIsHot(t *testing.T) {
 	now := time.Unix(1000, 0)
 	pinForASecond := func(pins int) (isHot bool) {
 		for i := range pins {
-			if h.note(uint64(100+i%500), now) {
+			if h.note(uint64(100+i%500), 1, now) {
 				t.Fatal("one of many snapshots is hot")
 			}
-			isHot = h.note(1, now)
+			isHot = h.note(1, 1, now)
 			now = now.Add(time.Second / time.Duration(pins))
 		}
 		return isHot

@@ -117,7 +117,7 @@ func (c *pinCall) Reply(ctx context.Context, decided error) (proto.Message, erro
 		return nil, err
 	}
 	reply.Popular = !c.hold.Released && c.s.popularity.note(c.s.Arbiter, c.hold.Layer)
-	reply.Hot = reply.Popular && c.hold.Snapshot != 0 && c.s.heat.note(c.hold.Snapshot, time.Now())
+	reply.Hot = reply.Popular && c.hold.Snapshot != 0 && c.s.heat.note(c.hold.Snapshot, 1, time.Now())
 	return reply, nil
 }
 

@@ -41,7 +41,13 @@ type confirmation struct {
 
 // confirm takes steps 2 and 3. The caller must finish the attempt.
 func (s *Shard) confirm(ctx context.Context, namespace string, doomed, successors []ids.Snapshot) confirmation {
+	if left := s.recallLeases(doomed); left > 0 && s.Sleep != nil {
+		s.Sleep(ctx, left)
+	}
 	c := confirmation{attempt: s.replacements.begin(namespace, doomed), found: map[string]*api.Snapshot{}}
+	if s.recallLeases(doomed) > 0 { // A pin under a lease would show the snapshot without ending the attempt.
+		c.attempt.end()
+	}
 	asked := byShard(successors)
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()

@@ -149,7 +149,7 @@ func parseSource(id string) (sourceID, error) {
 
 // askForSource reads a creation's source from its shard. One that the caller may not read counts as unknown.
 func (s *Shard) askForSource(ctx context.Context, id string, isFork bool, mayRead func(namespace string) bool) (sandbox.Source, error) {
-	found, err := lookUpSource(ctx, s.Peers, id)
+	found, err := s.Sandboxes().lookUpSource(ctx, id, mayRead)
 	if err != nil {
 		return sandbox.Source{}, err
 	}
@@ -157,10 +157,13 @@ func (s *Shard) askForSource(ctx context.Context, id string, isFork bool, mayRea
 }
 
 // lookUpSource returns nil if the source's shard does not exist.
-func lookUpSource(ctx context.Context, peers api.PeerServiceClient, id string) (*api.SandboxSource, error) {
-	found, err := lookUp(ctx, neededLookUpTimeout, peers.LookUpSource, &api.LookUpSourceRequest{Source: id})
+func (sb Sandboxes) lookUpSource(ctx context.Context, id string, mayRead func(namespace string) bool) (*api.SandboxSource, error) {
+	found, err := sb.s.askAboutSource(ctx, &api.LookUpSourceRequest{Source: id})
 	if err != nil && api.ReasonOf(err) != api.NotFound {
 		return nil, fmt.Errorf("reading the source: %v", err)
+	}
+	if found.GetPopular() && !found.Leased && mayRead(found.Namespace) {
+		sb.s.Borrower.NoteFork(id)
 	}
 	return found, nil
 }
@@ -190,15 +193,7 @@ func parseFoundSource(found *api.SandboxSource, isFork bool, mayRead func(namesp
 
 // LookUpSource tells another shard what a new sandbox starts from.
 func (sb Sandboxes) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
-	if !req.ForPin {
-		return run[*api.SandboxSource](ctx, sb.s, sb.newSourceCall(req))
-	}
-	f := newForm("source")
-	id := field(f, "source", req.Source, parseSource)
-	if f.err != nil {
-		return nil, f.err
-	}
-	return sb.s.lend(ctx, id.snapshot, req.Authorised)
+	return run[*api.SandboxSource](ctx, sb.s, sb.s.NewCall(req))
 }
 
 func (sb Sandboxes) newSourceCall(req *api.LookUpSourceRequest) Call {

@@ -31,7 +31,7 @@ type openNewCall struct {
 	turn      turns
 	decided   func() // from limitHolds
 	opened    sandbox.Opened
-	// sourceGroup is set only by StartGather.
+
 	sourceGroup uint64
 }
 
@@ -59,14 +59,19 @@ func (c *openNewCall) Prepare(ctx context.Context) (err error) {
 // Gather reads the source. A failure only denies the request, since a retry gets its first answer, whatever has become of the source (I8).
 func (c *openNewCall) Gather(ctx context.Context) error {
 	if c.creation.Denied == nil {
-		c.takeSource(lookUpSource(ctx, c.s.Peers, c.req.GetNewSandbox().Source))
+		c.takeSource(c.s.Sandboxes().lookUpSource(ctx, c.req.GetNewSandbox().Source, c.mayRead))
 	}
 	return nil
 }
 
-func (c *openNewCall) StartGather(_ *batch.Batch, next batch.Step) bool {
+func (c *openNewCall) StartGather(b *batch.Batch, next batch.Step) bool {
 	if c.creation.Denied != nil {
 		return false
+	}
+	if leased := c.s.Borrower.Find(c.req.GetNewSandbox().Source); leased != nil {
+		c.takeSource(leased, nil)
+		next.Continue(b, nil)
+		return true
 	}
 	go func() {
 		var b batch.Batch
@@ -79,17 +84,14 @@ func (c *openNewCall) StartGather(_ *batch.Batch, next batch.Step) bool {
 // gatherApart is Gather for a call that has no context.
 func (c *openNewCall) gatherApart() (err error) {
 	defer panics.Recover("reading a source", &err)
-	found, failure := lookUpSource(context.Background(), c.s.Peers, c.req.GetNewSandbox().Source)
-	c.takeSource(found, failure)
-	c.sourceGroup = found.GetGroup()
-	return nil
+	return c.Gather(context.Background())
 }
 
 // AskedGroup implements Asker.
 func (c *openNewCall) AskedGroup() (ids.Shard, uint64) { return c.source.shard(), c.sourceGroup }
 
 func (c *openNewCall) takeSource(found *api.SandboxSource, err error) {
-	c.creation.Denied = err
+	c.creation.Denied, c.sourceGroup = err, found.GetGroup()
 	if err == nil {
 		c.creation.Source, c.creation.Denied = parseFoundSource(found, c.creation.IsFork(), c.mayRead)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/events"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/loans"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/security/grants"
 	"github.com/tidemark/tidemark/internal/security/keyring"
@@ -93,6 +94,9 @@ type Shard struct {
 	Batches *Batches
 	// AllClears may be nil. Other shards then ask about losses for each publish.
 	AllClears *allclear.Issuer
+	// Lender and Borrower may be nil. A snapshot's shard is then asked for each pin or fork that another shard grants.
+	Lender   *loans.Lender
+	Borrower *loans.Borrower
 	// Suspects may be nil. No save then waits for a reported layer.
 	Suspects Suspects
 	// Sleep is clock.Sleep. If it is nil, no publish waits for its snapshot's date.

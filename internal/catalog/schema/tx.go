@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"time"
+
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -33,8 +35,15 @@ type Env struct {
 	Crowding engine.Crowding
 	// ShardsInUse is how many shards, from the first, are given new hosts and forwarded layers. It is 0 for all.
 	ShardsInUse int
+	// Leases is nil if the shard gives none.
+	Leases Leases
 
 	FullMarkOnly bool // dropping a hold or a head proposes nothing
+}
+
+// Leases are a shard's short promises not to delete its popular snapshots. A loans.Lender keeps them.
+type Leases interface {
+	Recall(snapshot uint64, isLent func() bool) (left time.Duration)
 }
 
 // A Tx is one decision. If its Err is not nil afterwards, its writes and its
