@@ -86,7 +86,7 @@ func (s *Signer) Sign(g Grant) (string, error) {
 }
 
 // TokenToGrant returns the Token for a Grant that names a snapshot. While that is hot, its tokens spread
-// the pins over the shards. It then asks a node, four times a second, which shards are well.
+// the pins over the shards. It then asks a node, twice a second, which shards are well.
 func (c *Client) TokenToGrant(ctx context.Context, snapshot string) string {
 	return c.rpc.TokenToGrant(ctx, snapshot).String()
 }

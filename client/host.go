@@ -116,7 +116,7 @@ func (h *Host) addLayers(ctx context.Context, req *api.AddLayersRequest, sources
 	defer done()
 	req.Token = token
 	if h.grant == "" && h.beside == "" {
-		req.Token = h.c.rpc.TokenToAdd(ctx, req.Parent).String()
+		req.Token = h.c.rpc.TokenToAdd(ctx, req.Parent, h.cited...).String()
 	}
 	req.Holder = h.id
 	req.Grant = h.grant

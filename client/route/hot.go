@@ -128,7 +128,7 @@ func (r *Router) TokenToGrant(ctx context.Context, snapshot string) ids.Token {
 		}
 		return ids.NewToken()
 	}
-	open := r.openShards(ctx)
+	open := r.openShardsToPin(ctx)
 	if len(open) == 0 {
 		return ids.NewToken()
 	}
@@ -153,7 +153,7 @@ func (r *Router) TokenToPin(ctx context.Context, snapshot string) ids.Token {
 	home := uint32(shardOf(snapshot).shard)
 	shard, found := r.chooseShard(slices.DeleteFunc(r.hot.proven(now), func(shard uint32) bool { return shard == home }))
 	if tokens := r.hot.countToken(snapshot, now); tokens >= manyTokens || !found {
-		shard, found = r.chooseShard(r.openShards(ctx))
+		shard, found = r.chooseShard(r.openShardsToPin(ctx))
 	}
 	if !found {
 		return ids.NewToken()

@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	// openShardsLast is how long a node's list of open shards is used. A request that names a dead shard has to wait for it.
 	openShardsLast = 250 * time.Millisecond
+	// pinnedShardsLast is the same for pins. It is about the time that a failover takes.
+	pinnedShardsLast = time.Second
 	// A shard that has saved something for this Router within provenFor is as good as one on that list, which has no fresher news.
 	// Only one choice in askEvery looks beyond those shards, so that a host need not ask before each call.
 	provenFor = 3 * time.Second
@@ -29,6 +32,7 @@ type spreader struct {
 	popular map[string]bool
 	open    []uint32
 	asked   time.Time
+	asking  bool // in the background
 	saved   map[uint32]time.Time
 	choices int
 }
@@ -96,13 +100,16 @@ func (r *Router) NotePopular(layer string) {
 }
 
 // TokenToAdd returns a new token for an AddLayers with no `beside`. The parent is empty for a new chain.
-// If the token names no shard, the layers go where the cluster puts them.
-func (r *Router) TokenToAdd(ctx context.Context, parent string) ids.Token {
+// If the token names no shard, the layers go where the cluster puts them. Cited are the holds that the request cites.
+func (r *Router) TokenToAdd(ctx context.Context, parent string, cited ...string) ids.Token {
 	if parent == "" {
 		return r.tokenForRoot(ctx)
 	}
 	if !r.spreader.isPopular(parent) {
 		return ids.NewToken()
+	}
+	if borrower, found := r.borrowerOf(ctx, parent, cited); found {
+		return ids.NewToken().For(borrower)
 	}
 	shard, found := r.chooseShard(r.spreader.proven(time.Now()))
 	if !found {
@@ -112,6 +119,19 @@ func (r *Router) TokenToAdd(ctx context.Context, parent string) ids.Token {
 		return ids.NewToken()
 	}
 	return ids.NewToken().For(ids.Shard(shard))
+}
+
+// borrowerOf returns the shard of the first cited hold, if that is well and is not the parent's. A child there needs
+// no question about the hold. It needs no new link either, if the hold is a borrowed pin of the parent.
+func (r *Router) borrowerOf(ctx context.Context, parent string, cited []string) (_ ids.Shard, found bool) {
+	if len(cited) == 0 {
+		return 0, false
+	}
+	shard, isID := ids.ShardOf(cited[0])
+	if !isID || int(shard) == shardOf(parent).shard {
+		return 0, false
+	}
+	return shard, slices.Contains(r.openShards(ctx), uint32(shard))
 }
 
 // tokenForRoot has no preference among the shards that are well. A root's descendants mostly stay on its shard, and one
@@ -142,6 +162,33 @@ func (r *Router) openShards(ctx context.Context) []uint32 {
 	if isFresh {
 		return open
 	}
+	return r.askForOpenShards(ctx)
+}
+
+// openShardsToPin is openShards for a scheduler, which needs them all the time. It renews the list in the background, so that no pin waits for that.
+func (r *Router) openShardsToPin(ctx context.Context) []uint32 {
+	s := &r.spreader
+	s.mu.Lock()
+	open, age := s.open, time.Since(s.asked)
+	isUsable := age < pinnedShardsLast
+	if isUsable && age >= pinnedShardsLast/2 && !s.asking {
+		s.asking = true
+		go func() {
+			r.askForOpenShards(r.life)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.asking = false
+		}()
+	}
+	s.mu.Unlock()
+	if isUsable && len(open) > 0 {
+		return open
+	}
+	return r.openShards(ctx)
+}
+
+func (r *Router) askForOpenShards(ctx context.Context) []uint32 {
+	s := &r.spreader
 	ctx, cancel := context.WithTimeout(ctx, openShardsLast)
 	defer cancel()
 	topology, _ := r.GetTopology(ctx, &api.GetTopologyRequest{Brief: true, ListOpenShards: true})

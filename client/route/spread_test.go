@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 func TestAHostPutsNewLayersOnTheNodesThatItCallsDirectly(t *testing.T) {
@@ -70,5 +72,33 @@ func TestALeaderThatIsPassedOverIsProbed(t *testing.T) {
 	defer leader.disconnect()
 	if found || leader.probed.IsZero() {
 		t.Errorf("it was chosen: %v; probed at %v", found, leader.probed)
+	}
+}
+
+func TestRootsGoToAllShardsAndChildrenToTheShardOfTheirBorrowedHold(t *testing.T) {
+	r := routerOf(60)
+	r.leaders = map[int]*node{}
+	for shard, n := range r.nodes {
+		r.leaders[shard] = n
+		r.spreader.open = append(r.spreader.open, uint32(shard))
+	}
+	r.spreader.asked = time.Now().Add(time.Hour) // so that the list stays fresh
+	chosen := map[ids.Shard]bool{}
+	for range 3000 {
+		shard, _ := r.TokenToAdd(t.Context(), "").NamedShard()
+		chosen[shard] = true
+	}
+	if len(chosen) != len(r.nodes) {
+		t.Errorf("roots go to only %d shards", len(chosen))
+	}
+
+	const home, borrower, unwell = 40, 50, 70
+	parent := ids.Layer{Shard: home, Serial: 1}.String()
+	r.NotePopular(parent)
+	for _, held := range []ids.Shard{home, borrower, unwell} {
+		shard, _ := r.TokenToAdd(t.Context(), parent, ids.Hold{Shard: held, Holder: 1, Serial: 1}.String()).NamedShard()
+		if (shard == held) != (held == borrower) {
+			t.Errorf("with a hold on shard %d, a child goes to shard %d", held, shard)
+		}
 	}
 }

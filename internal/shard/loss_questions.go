@@ -22,6 +22,10 @@ import (
 // lossPatience is how long a publish waits for other shards to say whether they have lost a part of its chain.
 const lossPatience = 250 * time.Millisecond
 
+// usualQuestions is how many calls about losses a node has under way to one shard before it spaces them further.
+// So a shard that is late gets fewer, although its all-clears then arrive too late to be of use.
+const usualQuestions = 4
+
 // Batches lets the publishes of all a node's shards share their questions to the store and to other shards.
 type Batches struct {
 	// VerifySoon is that of store.Layers.
@@ -62,7 +66,7 @@ func (b *Batches) ask(batchers *sync.Map, patience time.Duration, q lossQuestion
 				b.allClears.Note(questions[0].shard, asked)
 			}
 		}
-		batcher, _ = batchers.LoadOrStore(q.shard, &gather.Batcher[lossQuestion]{Run: ask})
+		batcher, _ = batchers.LoadOrStore(q.shard, &gather.Batcher[lossQuestion]{Run: ask, Usual: usualQuestions})
 	}
 	batcher.(*gather.Batcher[lossQuestion]).Add(q)
 }
