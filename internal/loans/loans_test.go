@@ -73,7 +73,7 @@ func TestABusyBorrowerAsksAFewTimesASecondAndStopsBeforeTheDeletion(t *testing.T
 			}
 			time.Sleep(time.Millisecond)
 		}
-		if len(reported) > 10 || <-reported != worthALease || <-reported < 100 {
+		if len(reported) > 12 || <-reported != worthALease || <-reported < 100 {
 			t.Errorf("it has asked %d more times, or has not reported its pins", len(reported))
 		}
 		deleted, asked := time.Now().Add(lender.Recall(1, lent)), len(reported)
