@@ -2025,7 +2025,7 @@ func (x *AwaitCaptureResponse) GetSnapshot() *Snapshot {
 // Captures a volume, and makes other volumes that start from that capture. It waits for neither the catalog nor the bucket.
 // The children's VMs share their memory. A child has no `snapshot` until the capture is durable, and its own checkpoints
 // come after that. If the capture fails, each child saves those bytes itself. Where hosts need grants, the children have
-// the volume's terms, as with `fork_of`. After an error there are no new children, unless it is `unavailable`.
+// the volume's terms, as with `fork_of`, unless they have grants of their own. After an error there are no new children, unless it is `unavailable`.
 type ForkVolumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in CaptureVolumeRequest, and AwaitCapture takes its token. A repeat makes only the children that are lacking.
@@ -2034,6 +2034,7 @@ type ForkVolumeRequest struct {
 	// The token of one of the volume's earlier captures, to fork in place of a new one. Only the name, the ID and the token of
 	// `checkpoint` then count. If a merge has left that capture behind, the call pins its snapshot.
 	Capture       string `protobuf:"bytes,3,opt,name=capture,proto3" json:"capture,omitempty"`
+	Grant         string `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"` // where hosts need grants and this one no longer holds `capture`: one that names its snapshot
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2089,11 +2090,21 @@ func (x *ForkVolumeRequest) GetCapture() string {
 	return ""
 }
 
+func (x *ForkVolumeRequest) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
 type Fork struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // of the new volume
 	// The name of a new sandbox, which the child's first checkpoint creates, as with `save_as`. A child that never saves leaves nothing.
-	Sandbox       string `protobuf:"bytes,2,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	Sandbox string `protobuf:"bytes,2,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	// The child's own grant, as in ExtendVolumeRequest. The call then waits for the catalog. Where hosts need grants,
+	// a child can save as `sandbox` only under a grant that names that sandbox, which its scheduler has created with no source.
+	Grant         string `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2138,6 +2149,13 @@ func (x *Fork) GetName() string {
 func (x *Fork) GetSandbox() string {
 	if x != nil {
 		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *Fork) GetGrant() string {
+	if x != nil {
+		return x.Grant
 	}
 	return ""
 }
@@ -2199,7 +2217,8 @@ func (x *ForkVolumeResponse) GetCapture() *CaptureVolumeResponse {
 //
 // The volume keeps its name, its sandbox, its terms and its schedule, and gets a new ID. Start its VM as after an open.
 // Its waiting captures still become durable. The rollback follows them as one more capture, and only then moves a sandbox's head.
-// The call waits for the catalog only if the host no longer holds the target. Under a grant, a sandbox needs `may_roll_back`.
+// The call waits for the catalog only if the host no longer holds the target. Under a grant, a sandbox needs `may_roll_back`
+// until the rollback is durable.
 type RollBackVolumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3537,16 +3556,18 @@ const file_agent_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\"I\n" +
 	"\x14AwaitCaptureResponse\x121\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\xa2\x01\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\xb8\x01\n" +
 	"\x11ForkVolumeRequest\x12D\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2$.tidemark.v1.CheckpointVolumeRequestR\n" +
 	"checkpoint\x12-\n" +
 	"\bchildren\x18\x02 \x03(\v2\x11.tidemark.v1.ForkR\bchildren\x12\x18\n" +
-	"\acapture\x18\x03 \x01(\tR\acapture\"4\n" +
+	"\acapture\x18\x03 \x01(\tR\acapture\x12\x14\n" +
+	"\x05grant\x18\x04 \x01(\tR\x05grant\"J\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\asandbox\x18\x02 \x01(\tR\asandbox\"\x83\x01\n" +
+	"\asandbox\x18\x02 \x01(\tR\asandbox\x12\x14\n" +
+	"\x05grant\x18\x03 \x01(\tR\x05grant\"\x83\x01\n" +
 	"\x12ForkVolumeResponse\x12/\n" +
 	"\bchildren\x18\x01 \x03(\v2\x13.tidemark.v1.VolumeR\bchildren\x12<\n" +
 	"\acapture\x18\x02 \x01(\v2\".tidemark.v1.CaptureVolumeResponseR\acapture\"\xc2\x02\n" +

@@ -1048,7 +1048,7 @@ type Terms struct {
 	DeadlineUnixMs int64                  `protobuf:"varint,7,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`                                  // the time after which the host may no longer write
 	Sandbox        string                 `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                                        // the one that the grant named, if any
 	TakeOver       uint64                 `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`                                                     // the generation that its open could depose
-	MayRollBack    bool                   `protobuf:"varint,63,opt,name=may_roll_back,json=mayRollBack,proto3" json:"may_roll_back,omitempty"`                                          // the host's agent may roll that sandbox back; see RollBackVolume
+	MayRollBack    bool                   `protobuf:"varint,63,opt,name=may_roll_back,json=mayRollBack,proto3" json:"may_roll_back,omitempty"`                                          // allows a checkpoint with `rolls_back`: of that sandbox, if the grant named one
 	RootVersion    uint32                 `protobuf:"varint,8,opt,name=root_version,json=rootVersion,proto3" json:"root_version,omitempty"`                                             // of the root key under which `key` was made; 0 in the holds of earlier versions
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -4069,9 +4069,11 @@ type SandboxCheckpoint struct {
 	ExpectedSequence uint64 `protobuf:"varint,3,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"` // that of the head which this checkpoint replaces
 	StayOpen         bool   `protobuf:"varint,4,opt,name=stay_open,json=stayOpen,proto3" json:"stay_open,omitempty"`                         // with a generation of 0, leaves the holder as the writer; the sandbox must be empty
 	Name             string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`                                                  // if set, the sandbox is not found unless it has this name
-	Receipt          []byte `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"`                                          // ignored
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Says that it takes the sandbox back to earlier files. Under a grant, that needs `may_roll_back`.
+	RollsBack     bool   `protobuf:"varint,6,opt,name=rolls_back,json=rollsBack,proto3" json:"rolls_back,omitempty"`
+	Receipt       []byte `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"` // ignored
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SandboxCheckpoint) Reset() {
@@ -4137,6 +4139,13 @@ func (x *SandboxCheckpoint) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *SandboxCheckpoint) GetRollsBack() bool {
+	if x != nil {
+		return x.RollsBack
+	}
+	return false
 }
 
 func (x *SandboxCheckpoint) GetReceipt() []byte {
@@ -6254,7 +6263,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"x\n" +
 	"\x0fPublishResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x122\n" +
-	"\x06opened\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\x06opened\"\xc6\x01\n" +
+	"\x06opened\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\x06opened\"\xe5\x01\n" +
 	"\x11SandboxCheckpoint\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
@@ -6262,7 +6271,9 @@ const file_repository_proto_rawDesc = "" +
 	"generation\x12+\n" +
 	"\x11expected_sequence\x18\x03 \x01(\x04R\x10expectedSequence\x12\x1b\n" +
 	"\tstay_open\x18\x04 \x01(\bR\bstayOpen\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\tR\x04name\x12\x19\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"rolls_back\x18\x06 \x01(\bR\trollsBack\x12\x19\n" +
 	"\areceipt\x18\xa0\x01 \x01(\fR\areceipt\"\xb0\x02\n" +
 	"\rOpenedSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +

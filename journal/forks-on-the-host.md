@@ -29,7 +29,7 @@ its waiting captures. It then captures itself with no changes. So the catalog le
 
 ## What the models say
 
-They have 994 and 79 states, and leave out the bytes, the quotas' arithmetic and reboots. A quota or a lapsed grant is a failed capture there. Each rule below is needed.
+They have 994 and 136 states, and leave out the bytes, the quotas' arithmetic and reboots. A quota or a lapsed grant is a failed capture there. Each rule below is needed.
 
 | Rule | Without it |
 |---|---|
@@ -60,6 +60,22 @@ A volume's next checkpoint after a fork or a rollback waits on the same channel 
 
 `TestForksEqualByteArraysThroughEverything` forks and rolls back at random while the process dies, the disk fills and uploads are refused. `TestRandomWorkWithForks` does so with real agents, which it kills.
 
+## Grants
+
+At first only the agent looked at `may_roll_back`, when it was called. That left two ways to roll back without the right. A renewal could withdraw it while the rollback waited. And a child that was about to become a sandbox did not count as one.
+
+| Option | Verdict |
+|---|---|
+| The node refuses a head that does not lie on the last one | A merge, and a checkpoint that replaces the layer which it has rewritten, have just that shape. |
+| The agent calls `RollBackSandbox` | A capture that is not durable has no snapshot to name, and the call would need its own place in the order of captures. |
+| Only the rollback's own checkpoint says what it is | Once that is refused, the next checkpoint has the same old files. This is the model's `laterCheckpointsSayNothing`. |
+| **Every checkpoint says `rolls_back` until one is saved** | Chosen. The volume's record has that fact already. The node checks it against the terms, before the decision, so no row changes. |
+
+The agent still checks first, by the same function, so that a refusal drops no writes.
+
+A fork takes two kinds of grant. The call's own pins a capture that a merge has left behind; without it, such a fork was simply refused. A child's extends that child within the call, so twenty children with sandboxes take two calls in place of twenty-two.
+A child's grant is used at once, since it lapses unused within the token window, which an outage may outlast. Terms with which the host could create the sandbox later were not built for that reason.
+
 ## What it gains
 
 **Twenty forks miss their aim of 1.2 times local files.** These are from `benchvm -generations 1 branch`, with QEMU's emulation, four cores for the host and the store 20 ms away. Each time is the median child's first answer.
@@ -84,4 +100,3 @@ What a fork surely gains today is that it needs no bucket.
 - A memory image keeps its links until its last VM ends, although the capture's layer has the same pages by then.
 - A child whose parent is discarded saves the parent's capture itself, and so does each of its siblings.
 - A capture's memory cannot be offloaded while a fork shares generations of a capture that has failed.
-- `may_roll_back` binds the agent, and no node checks it.

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -33,8 +35,11 @@ func (a *agent) ForkVolume(ctx context.Context, req *api.ForkVolumeRequest) (*ap
 		}
 		defer unlock()
 	}
-	lacking, err := a.lackingChildren(req)
+	existing, lacking, err := a.sortChildren(req)
 	if err != nil {
+		return nil, err
+	}
+	if err := a.manager.GrantForks(ctx, existing); err != nil {
 		return nil, err
 	}
 	reply := &api.ForkVolumeResponse{Capture: &api.CaptureVolumeResponse{Id: req.Checkpoint.Id, Token: cmp.Or(req.Capture, req.Checkpoint.Token)}}
@@ -56,7 +61,10 @@ func checkFork(req *api.ForkVolumeRequest) error {
 	if len(req.Children) == 0 || len(req.Children) > maxForks {
 		return api.Errorf(api.InvalidArgument, "name from 1 to %d children", maxForks)
 	}
-	volumes, sandboxes := map[string]bool{}, map[string]bool{}
+	if req.Grant != "" && req.Capture == "" {
+		return api.Errorf(api.InvalidArgument, "the call's grant is for an earlier capture's snapshot; give each child its own grant")
+	}
+	volumes, sandboxes, grants := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, child := range req.Children {
 		if err := layer.CheckNewName(child.Name); err != nil {
 			return api.Errorf(api.InvalidArgument, "a child's name: %v", err)
@@ -64,41 +72,46 @@ func checkFork(req *api.ForkVolumeRequest) error {
 		if _, err := ids.ParseSandboxName(child.Sandbox); err != nil && child.Sandbox != "" {
 			return api.Errorf(api.InvalidArgument, "the sandbox of %s: %v", child.Name, err)
 		}
-		if volumes[child.Name] || sandboxes[child.Sandbox] {
-			return api.Errorf(api.InvalidArgument, "%s has the name or the sandbox of another child", child.Name)
+		if _, err := client.ParseGrant(child.Grant); err != nil && child.Grant != "" {
+			return fmt.Errorf("the grant of %s: %w", child.Name, err)
 		}
-		volumes[child.Name], sandboxes[child.Sandbox] = true, child.Sandbox != ""
+		if volumes[child.Name] || sandboxes[child.Sandbox] || grants[child.Grant] {
+			return api.Errorf(api.InvalidArgument, "%s has the name, the sandbox or the grant of another child", child.Name)
+		}
+		volumes[child.Name], sandboxes[child.Sandbox], grants[child.Grant] = true, child.Sandbox != "", child.Grant != ""
 	}
 	return nil
 }
 
-// lackingChildren returns those that no earlier try of the request has made. It refuses a name that cannot be used, before a VM is paused.
-func (a *agent) lackingChildren(req *api.ForkVolumeRequest) (lacking []volume.Child, _ error) {
+// sortChildren returns those that an earlier try of the request has made, and the others. It refuses a name that cannot be used, before a VM is paused.
+func (a *agent) sortChildren(req *api.ForkVolumeRequest) (existing, lacking []volume.Child, _ error) {
 	if err := a.checkLife(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, child := range req.Children {
+		essence := &api.Fork{Name: child.Name, Sandbox: child.Sandbox, Grant: essenceOfGrant(child.Grant)}
 		parent := &api.CheckpointVolumeRequest{Name: req.Checkpoint.Name, Token: req.Checkpoint.Token}
-		own := &api.ForkVolumeRequest{Checkpoint: parent, Children: []*api.Fork{child}, Capture: req.Capture}
+		own := &api.ForkVolumeRequest{Checkpoint: parent, Children: []*api.Fork{essence}, Capture: req.Capture}
 		if v := a.manager.Volume(child.Name); v != nil {
 			if v.Broken() != nil || !proto.Equal(v.Opening().Asked(), own) {
-				return nil, api.Errorf(api.AlreadyExists, "volume %s is open from another request; close it, or choose another name", child.Name)
+				return nil, nil, api.Errorf(api.AlreadyExists, "volume %s is open from another request; close it, or choose another name", child.Name)
 			}
+			existing = append(existing, volume.Child{Name: child.Name, Grant: child.Grant})
 			continue
 		}
 		opening, err := receipt.OfCall(parent.Token, own)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if err := a.manager.CheckTokenUnspent(child.Name, opening); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		lacking = append(lacking, volume.Child{Name: child.Name, SaveAs: child.Sandbox, Receipt: opening})
+		lacking = append(lacking, volume.Child{Name: child.Name, SaveAs: child.Sandbox, Receipt: opening, Grant: child.Grant})
 	}
 	if len(lacking) > 0 && a.isCordoned() {
-		return nil, errCordoned()
+		return nil, nil, errCordoned()
 	}
-	return lacking, nil
+	return existing, lacking, nil
 }
 
 // fork makes some children and shows them, and completes the reply's capture.
@@ -117,7 +130,7 @@ func (a *agent) fork(ctx context.Context, req *api.ForkVolumeRequest, children [
 			return err
 		}
 	}
-	made, err := a.manager.Fork(ctx, parent, captureToken(reply.Capture.Token), children)
+	made, err := a.manager.Fork(ctx, parent, volume.ForkPoint{Token: captureToken(reply.Capture.Token), Grant: req.Grant}, children)
 	if errors.Is(err, layer.ErrIndexTooLarge) {
 		return adviseAboutIndexes(err)
 	}

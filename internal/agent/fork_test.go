@@ -154,7 +154,7 @@ func TestForksAndRollbacksUnderGrants(t *testing.T) {
 	name := w.newSandbox(content)
 	h.volume("open", "vm", "--grant", sign(client.Grant{Sandbox: w.sandbox(name).Id}))
 	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(mib), 0)
-	early, earlyContent := h.checkpoint("vm"), content.clone()
+	early, earlyContent := h.volume("wait", "vm", h.volume("capture", "vm", "--token", "early")), content.clone()
 	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(mib), 0) // Its layer takes the last one's place.
 	h.volume("fork", "vm", "child", "--sandbox-prefix", "ml/", "--token", "step")
 	h.volume("wait", "vm", "step")
@@ -171,12 +171,46 @@ func TestForksAndRollbacksUnderGrants(t *testing.T) {
 	h.volume("extend", "vm", sign(client.Grant{MayRollBack: true}))
 	h.volume("wait", "vm", h.volume("rollback", "vm", "--capture", "step"))
 	w.wantRefusal(api.NotGranted, h.command("rollback", "vm", "--snapshot", early)...)
-	reading, err := s.signer.Sign(client.Grant{Host: "web-17", Snapshot: early})
+	reading := func() string {
+		text, err := s.signer.Sign(client.Grant{Host: "web-17", Snapshot: early})
+		w.check(err)
+		return text
+	}
+
+	w.wantRefusal(api.NotGranted, h.command("fork", "vm", "late", "--capture", "early")...)
+	elsewhere, err := s.signer.Sign(client.Grant{Host: "web-18", Namespace: "ml", Deadline: time.Now().Add(time.Hour)})
 	w.check(err)
-	h.volume("wait", "vm", h.volume("rollback", "vm", "--snapshot", early, "--grant", reading))
+	w.wantRefusal(api.NotGranted, h.command("fork", "vm", "other", "late", "--child-grant", "late="+elsewhere)...)
+	w.run("sandbox", "create", "ml/late")
+	for range 2 { // A repeat may have its grants signed again.
+		own := sign(client.Grant{Sandbox: w.sandbox("ml/late").Id})
+		h.volume("fork", "vm", "late", "other", "--token", "late", "--sandbox-prefix", "ml/", "--capture", "early", "--grant", reading(), "--child-grant", "late="+own)
+	}
+	h.checkpoint("late")
+	w.wantSnapshot(w.sandbox("ml/late").Head, earlyContent)
+	h.close("late")
+	h.close("other")
+
+	h.volume("wait", "vm", h.volume("rollback", "vm", "--snapshot", early, "--grant", reading()))
 	w.wantSnapshot(w.sandbox(name).Head, earlyContent)
+	rolledBack := earlyContent.clone()
 	h.scribble("vm", earlyContent)
-	w.wantSnapshot(h.checkpoint("vm"), earlyContent)
+	last := h.checkpoint("vm")
+	w.wantSnapshot(last, earlyContent)
+
+	// This rollback's own capture fails for its label. The nodes let no later checkpoint carry it out once the right is gone.
+	w.wantRefusal(api.NotGranted, h.command("wait", "vm", h.volume("rollback", "vm", "--snapshot", early, "--label", "not=allowed", "--grant", reading()))...)
+	h.volume("extend", "vm", sign(client.Grant{}))
+	h.KillServer()
+	w.wantRefusal(api.NotGranted, h.command("checkpoint", "vm")...)
+	if head := w.sandbox(name).Head; head != last {
+		t.Fatalf("the sandbox's head has moved from %s to %s", last, head)
+	}
+	h.volume("extend", "vm", sign(client.Grant{MayRollBack: true}))
+	w.wantSnapshot(h.checkpoint("vm"), rolledBack)
+	h.volume("extend", "vm", sign(client.Grant{}))
+	h.scribble("vm", rolledBack)
+	w.wantSnapshot(h.checkpoint("vm"), rolledBack)
 }
 
 // seenMemory pauses the VM, and returns the part of its memory that it changes.

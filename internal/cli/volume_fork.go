@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -27,13 +28,20 @@ A child's own checkpoints become durable after the capture has.`,
 	flags.StringVar(&req.Checkpoint.Token, "token", "", "any new `string`, which \"volume wait\" takes too; running the command again with it prints the same children")
 	flags.StringVar(&req.Capture, "capture", "", "fork the earlier capture with this `token`, and take no new one")
 	prefix := flags.String("sandbox-prefix", "", "each child's first checkpoint creates the sandbox whose name is this `prefix` and the child's")
+	flags.StringVar(&req.Grant, "grant", "", "a `grant` that names the snapshot of --capture, if this host needs grants and no longer holds it")
+	grants := flags.StringToString("child-grant", nil, "a `CHILD=GRANT`, as for \"volume extend\"; repeat it for more")
 	callsAgent(cmd, untilDone, func(ctx context.Context, a *localAgent, args []string) error {
 		if err := complete(args[0]); err != nil {
 			return err
 		}
+		for name := range *grants {
+			if !slices.Contains(args[1:], name) {
+				return fmt.Errorf("%w: --child-grant names %q, which is not among the children", ErrUsage, name)
+			}
+		}
 		req.Children = nil
 		for _, name := range args[1:] {
-			child := &api.Fork{Name: name}
+			child := &api.Fork{Name: name, Grant: (*grants)[name]}
 			if *prefix != "" {
 				child.Sandbox = *prefix + name
 			}

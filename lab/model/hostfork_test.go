@@ -34,7 +34,8 @@ func TestForkingAndRollingBackOnTheHost(t *testing.T) {
 		{rollBack(true, true), "advanceDropsTheOldHold", "layer lost"},
 		{rollBack(true, true), "rollbackOvertakes", "rollback undone"},
 		{rollBack(true, true), "ignoresTheGeneration", "stale writer"},
-		{rollBack(true, false), "anyWriterRollsBack", "not granted"},
+		{rollBack(true, true), "onlyTheAgentChecks", "not granted"},
+		{rollBack(true, true), "laterCheckpointsSayNothing", "not granted"},
 	} {
 		variant = c.variant
 		got := c.explore()

@@ -14,7 +14,7 @@ const (
 type hostRollback struct {
 	// isInChain says that the writer's hold covers the target. Otherwise a merge has left it behind.
 	isInChain bool
-	// mayRollBack says that the writer's grant allows it.
+	// mayRollBack says that the writer's grant allows it. A renewal may change that at any time.
 	mayRollBack bool
 
 	hasSnapshot, isStored, isPinned bool // of the target
@@ -22,6 +22,7 @@ type hostRollback struct {
 	readsTarget                     bool // the volume has gone back
 
 	isCaptureWaiting, isRollbackWaiting bool
+	isRollbackRefused                   bool // its own capture has failed, and the volume still has the target's files
 	head                                uint8
 	isDeposed                           bool
 }
@@ -40,7 +41,7 @@ func hostRollbackNext(s hostRollback, emit step[hostRollback]) {
 	isCovered := s.isInChain && s.holdsOldChain
 	take("pin", s.hasSnapshot && !s.readsTarget, "", func(n *hostRollback) { n.isPinned = true })
 	isProtected := isCovered || s.isPinned || s.hasSnapshot && is("looksWithoutAPin")
-	take("rollBack", isProtected && !s.readsTarget, "", func(n *hostRollback) { n.readsTarget, n.isRollbackWaiting = true, true })
+	take("rollBack", isProtected && !s.readsTarget && s.mayRollBack, "", func(n *hostRollback) { n.readsTarget, n.isRollbackWaiting = true, true })
 
 	// The capture's chain may lie on a merge, and so need not cover the target.
 	isNeeded := s.isInChain && s.readsTarget && !s.isPinned && !is("advanceDropsTheOldHold")
@@ -52,11 +53,19 @@ func hostRollbackNext(s hostRollback, emit step[hostRollback]) {
 		n.isCaptureWaiting, n.head = false, headCapture
 	})
 	isItsTurn := !s.isCaptureWaiting || is("rollbackOvertakes")
-	isAllowed := s.mayRollBack || is("anyWriterRollsBack")
-	take("publishRollback", s.isRollbackWaiting && isItsTurn && isWriter && isAllowed, deposed+violationIf(!s.mayRollBack, "not granted"), func(n *hostRollback) {
-		n.isRollbackWaiting, n.head, n.isPinned = false, headRolledBack, true // the new layer's hold covers the target
+	isAllowed := s.mayRollBack || is("onlyTheAgentChecks")
+	violation := deposed + violationIf(!s.mayRollBack, "not granted")
+	moveHead := func(n *hostRollback) {
+		n.isRollbackWaiting, n.isRollbackRefused, n.head = false, false, headRolledBack
+		n.isPinned = true // the new layer's hold covers the target
+	}
+	take("publishRollback", s.isRollbackWaiting && isItsTurn && isWriter && isAllowed, violation, moveHead)
+	take("publishLater", s.isRollbackRefused && isWriter && (isAllowed || is("laterCheckpointsSayNothing")), violation, moveHead)
+	take("refuseRollback", s.isRollbackWaiting && isItsTurn && !s.mayRollBack, "", func(n *hostRollback) {
+		n.isRollbackWaiting, n.isRollbackRefused = false, true
 	})
-	take("refuse", s.isDeposed || !s.mayRollBack, "", func(n *hostRollback) { n.isCaptureWaiting, n.isRollbackWaiting = false, false })
+	take("refuseDeposed", s.isDeposed, "", func(n *hostRollback) { n.isCaptureWaiting, n.isRollbackWaiting = false, false })
+	take("renew", true, "", func(n *hostRollback) { n.mayRollBack = !s.mayRollBack })
 	take("takeOver", !s.isDeposed, "", func(n *hostRollback) { n.isDeposed, n.head = true, headRivals })
 
 	take("deleteTarget", s.hasSnapshot, "", func(n *hostRollback) { n.hasSnapshot = false })

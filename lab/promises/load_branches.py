@@ -95,13 +95,14 @@ class Branch(Sandbox):
         family += children
         names = [{"name": child.volume_name, "sandbox": child.name} for child in children]
         if earlier:
+            request: Json = {"checkpoint": self.target(), "children": names, "capture": earlier.token}
             try:
-                reply = self.agent.call("ForkVolume", {"checkpoint": self.target(), "children": names, "capture": earlier.token})
+                reply = self.agent.call("ForkVolume", request)
             except Refused as refusal:
-                if refusal.reason != "not_granted":  # The host no longer holds that capture, and a fork takes no grant.
+                if refusal.reason != "not_granted":  # The host no longer holds that capture.
                     raise
-                del family[-len(children) :]
-                return
+                request |= {"checkpoint": self.target(), **self.grant(self.agent, snapshot=self.await_durable(earlier)["id"])}
+                reply = self.agent.call("ForkVolume", request)
         else:
             reply = self.capture("ForkVolume", children=names)
         self.scribble()

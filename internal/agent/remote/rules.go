@@ -57,6 +57,9 @@ func (c caller) allow(request any) error {
 			if err := c.ownsAlike(req.Checkpoint.GetName(), child.Name); err != nil {
 				return err
 			}
+			if err := c.ownsWithGrant(child.Name, child.Grant); err != nil && child.Grant != "" {
+				return err
+			}
 		}
 		return c.saves(req.Checkpoint)
 	case *api.StartVmRequest, *api.StopVmRequest, *api.AskVmRequest, *api.SetVmPausedRequest,

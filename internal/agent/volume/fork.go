@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,17 +20,27 @@ type Child struct {
 	SaveAs string
 	// Receipt is as in OpenOptions.
 	Receipt *receipt.Receipt
+	// Grant, if set, gives it terms of its own.
+	Grant string
 }
 
-// Fork opens volumes on a token's capture of v. They have v's terms, and use its hold. It waits for the catalog only if
-// that capture is durable and v's chain no longer has it, and for the bucket only if the capture's files cannot be shared.
+// A ForkPoint names the capture on which children are opened.
+type ForkPoint struct {
+	Token string
+	// Grant names the capture's snapshot. It is used only if the volume's holds do not cover that.
+	Grant string
+}
+
+// Fork opens volumes on a capture of v. They use v's hold. It waits for the catalog only if a child has a grant, or if that
+// capture is durable and v's chain no longer has it. It waits for the bucket only if the capture's files cannot be shared.
 //
-// After an error it leaves no child, unless the Manager is closed.
-func (m *Manager) Fork(ctx context.Context, v *Volume, token string, children []Child) ([]*Volume, error) {
+// If a grant gets no answer, it returns the children with the error, and GrantForks can go on. After any other
+// error it leaves no child, unless the Manager is closed.
+func (m *Manager) Fork(ctx context.Context, v *Volume, at ForkPoint, children []Child) ([]*Volume, error) {
 	if err := v.Broken(); err != nil {
 		return nil, err
 	}
-	p, err := finder{v: v, volumes: len(children)}.capture(ctx, token)
+	p, err := finder{v: v, volumes: len(children), grant: at.Grant}.capture(ctx, at.Token)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +56,10 @@ func (m *Manager) Fork(ctx context.Context, v *Volume, token string, children []
 	err = all.Wait()
 	p.release()
 	if err == nil {
-		return made, nil
+		err = m.GrantForks(ctx, children)
+		if err == nil || mayPass(err) || ctx.Err() != nil { // A grant makes only one hold, so a repeat needs the same children.
+			return made, err
+		}
 	}
 	for i, child := range made {
 		if child != nil && children[i].Receipt != nil {
@@ -56,6 +70,30 @@ func (m *Manager) Fork(ctx context.Context, v *Volume, token string, children []
 		}
 	}
 	return nil, err
+}
+
+// GrantForks extends each child that has a grant, unless it has left its parent's terms already.
+func (m *Manager) GrantForks(ctx context.Context, children []Child) error {
+	var all errgroup.Group
+	for _, child := range children {
+		v := m.Volume(child.Name)
+		if child.Grant == "" || v == nil {
+			continue
+		}
+		v.mu.Lock()
+		isBorrowed := v.record.Borrowed
+		v.mu.Unlock()
+		if !isBorrowed {
+			continue
+		}
+		all.Go(func() error {
+			if err := v.Extend(ctx, child.Grant); err != nil {
+				return fmt.Errorf("the grant of %s: %w", child.Name, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
 }
 
 func (p *point) fork(parent *Volume, child Child) (*Volume, error) {

@@ -142,7 +142,7 @@ func (m *model) forkOnHost(parent *sandbox, from *attempt, count int) {
 		m.opened++
 		children = append(children, volume.Child{Name: fmt.Sprint("fork-", m.opened)})
 	}
-	if _, err := h.Fork(h.ctx(), parent.volume(), strconv.Itoa(from.number), children); err != nil && !isLostToAFullDisk(parent, err) {
+	if _, err := h.Fork(h.ctx(), parent.volume(), volume.ForkPoint{Token: strconv.Itoa(from.number)}, children); err != nil && !isLostToAFullDisk(parent, err) {
 		m.excuse(h, "forking", err)
 	}
 	m.heal(h)

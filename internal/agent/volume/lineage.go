@@ -49,6 +49,14 @@ func (r *volumeRecord) hasUnsavedRollback() bool {
 	return r.Rollback != nil && r.Base.Generation < r.Opened
 }
 
+// nextCheckpoint needs a place. After a rollback whose own capture has failed, any later checkpoint
+// would carry the rollback out, so each says so until one is saved.
+func (r *volumeRecord) nextCheckpoint() *api.SandboxCheckpoint {
+	checkpoint := r.Sandbox.NextCheckpoint()
+	checkpoint.RollsBack = r.hasUnsavedRollback()
+	return checkpoint
+}
+
 // saveAs returns the name of the sandbox that a checkpoint is to create, or "".
 func (r *volumeRecord) saveAs(o PublishOptions) string {
 	if o.SaveAs == "" && r.Sandbox == nil {

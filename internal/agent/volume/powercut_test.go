@@ -145,7 +145,7 @@ func TestAPowerCutKeepsTheSyncedWritesOfAForkAndOfARollback(t *testing.T) {
 	captured := saved.written("disk", noise(block), block)
 	write(t, v, "disk", captured["disk"][block:2*block], block)
 	must(t, tryCapture(h.ctx(), v, volume.PublishOptions{Token: "step"}))
-	children, err := h.Fork(h.ctx(), v, "step", []volume.Child{{Name: "busy"}, {Name: "idle"}})
+	children, err := h.Fork(h.ctx(), v, volume.ForkPoint{Token: "step"}, []volume.Child{{Name: "busy"}, {Name: "idle"}})
 	must(t, err)
 	must(t, v.Sync())
 	rolledBack, err := h.RollBack(h.ctx(), v, volume.RollbackOptions{Snapshot: first.Id, Token: "back"})

@@ -83,10 +83,7 @@ func (r rollback) check(ctx context.Context) error {
 	if err := v.Broken(); err != nil {
 		return err
 	}
-	v.mu.Lock()
-	terms, isWriter := v.record.Terms, v.record.Sandbox != nil
-	v.mu.Unlock()
-	if isWriter && terms != nil && !terms.MayRollBack {
+	if !r.isGranted() {
 		return fmt.Errorf("%w: the grant of volume %s does not let it roll its sandbox back; extend it with one that has may_roll_back", api.NotGranted, v.name)
 	}
 	if wanted := r.wanted(); wanted != nil {
@@ -95,6 +92,23 @@ func (r rollback) check(ctx context.Context) error {
 		}
 	}
 	return v.awaitRoomToCapture(ctx)
+}
+
+// isGranted foresees a node's check of the rollback's checkpoint, so that a refusal drops no writes.
+func (r rollback) isGranted() bool {
+	v := r.v
+	hasWaitingCaptures := len(waitingIn(v.lineage())) > 0
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	switch terms := v.record.Terms; {
+	case terms == nil:
+		return true
+	case v.record.Sandbox != nil:
+		return terms.AllowsRollback(v.record.Sandbox.ID)
+	case v.record.SaveAs != "" && !v.record.Borrowed && hasWaitingCaptures: // The first of those makes it a sandbox's writer.
+		return terms.MayRollBack
+	}
+	return true
 }
 
 func (r rollback) findTarget(ctx context.Context) (*point, error) {

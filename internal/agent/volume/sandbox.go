@@ -80,7 +80,7 @@ func (p *publisher) destinationOf(ctx context.Context, o PublishOptions) (destin
 	case o.SaveAs == "" && place == nil:
 		return destination{namespace: namespace}, nil
 	case o.SaveAs == "":
-		return destination{namespace, place.NextCheckpoint()}, nil
+		return destination{namespace, p.v.record.nextCheckpoint()}, nil
 	}
 	id, err := p.sandboxToSaveAs(ctx, o.SaveAs)
 	if err != nil {
@@ -88,7 +88,7 @@ func (p *publisher) destinationOf(ctx context.Context, o PublishOptions) (destin
 	}
 	checkpoint := &api.SandboxCheckpoint{Sandbox: id, StayOpen: true}
 	if place != nil && place.ID == id { // This is a repeat.
-		checkpoint = place.NextCheckpoint()
+		checkpoint = p.v.record.nextCheckpoint()
 	}
 	checkpoint.Name = o.SaveAs
 	return destination{namespace, checkpoint}, nil

@@ -60,12 +60,17 @@ func (c *Checker) WithoutGrant(caller *api.Caller) error {
 	return nil
 }
 
-// mayCheckpoint checks the checkpoint of a publish, which may be nil. One that
-// has a generation needs no check, since only that generation's holder can use it.
+// mayCheckpoint checks the checkpoint of a publish, which may be nil. One that has a generation
+// needs no grant that names its sandbox, since only that generation's holder can use it.
 func (a authority) mayCheckpoint(checkpoint *api.SandboxCheckpoint) error {
-	opens := checkpoint != nil && checkpoint.Generation == 0
-	if opens && a.kind == byTerms && checkpoint.Sandbox != a.terms.GetSandbox() {
+	if checkpoint == nil || a.kind != byTerms {
+		return nil
+	}
+	if checkpoint.Generation == 0 && checkpoint.Sandbox != a.terms.GetSandbox() {
 		return notGranted("a checkpoint with no generation needs a grant that names its sandbox")
+	}
+	if checkpoint.RollsBack && !a.terms.AllowsRollback(checkpoint.Sandbox) {
+		return notGranted("the checkpoint rolls its sandbox back; extend the volume with a grant that has may_roll_back, and names that sandbox or none")
 	}
 	return nil
 }

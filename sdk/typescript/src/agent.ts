@@ -23,7 +23,7 @@ export type AttachOptions = CallOptions & Init<Omit<messages.AttachVmRequest, "n
 export type CheckpointOptions = TokenOptions & Init<Omit<messages.CheckpointVolumeRequest, "name" | "id" | "token">>;
 export type SavingOptions = Omit<CheckpointOptions, "token" | "last" | "acceptLoss" | "saveAs" | "startedUnixMs">;
 export type CaptureOptions = TokenOptions & Omit<SavingOptions, "template">;
-export type ForkOptions = CaptureOptions & { capture?: Capture };
+export type ForkOptions = CaptureOptions & { capture?: Capture; grant?: string };
 export type RollBackOptions = TokenOptions & Init<Pick<messages.RollBackVolumeRequest, "labels" | "grant">>;
 export type AttachFirecrackerOptions = CallOptions & Init<Omit<messages.AttachFirecrackerRequest, "name" | "id">>;
 export type CloseOptions = CallOptions & { discard?: boolean };
@@ -200,18 +200,19 @@ export class Volume {
   }
 
   /**
-   * Takes a `capture`, and opens up to 256 volumes on it without waiting for the bucket. They have this volume's grant.
-   * A child is a name, or a name and the sandbox that its first checkpoint creates.
-   * With `capture`, it forks that earlier one of this volume's, and takes none.
+   * Takes a `capture`, and opens up to 256 volumes on it without waiting for the bucket.
+   * A child is a name, or a name with the sandbox that its first checkpoint creates, or with a grant in place of this volume's.
+   * With `capture`, it forks that earlier one of this volume's, and takes none. If the host no longer holds it, `grant` names its snapshot.
    */
   async forkMany(
     children: readonly (string | Init<messages.Fork>)[],
-    { timeoutMs, signal, token = newToken(), ttlMs, capture, ...saving }: ForkOptions = {},
+    { timeoutMs, signal, token = newToken(), ttlMs, capture, grant, ...saving }: ForkOptions = {},
   ): Promise<{ children: Volume[]; capture: Capture }> {
     const request = {
       checkpoint: { ...saving, name: this.name, id: this.info.id, token, ttlMs: milliseconds(ttlMs) },
       children: children.map((child) => (typeof child === "string" ? { name: child } : child)),
       capture: capture?.info.token,
+      grant,
     };
     const reply = await this.#service.forkVolume(request, { timeoutMs, signal });
     return {

@@ -720,12 +720,15 @@ export interface Fork {
   name: string;
   /** The name of a new sandbox, which the child's first checkpoint creates, as with `save_as`. A child that never saves leaves nothing. */
   sandbox: string;
+  /** The child's own grant, as in ExtendVolumeRequest. The call then waits for the catalog. Where hosts need grants,
+   * a child can save as `sandbox` only under a grant that names that sandbox, which its scheduler has created with no source. */
+  grant: string;
 }
 
 /** Captures a volume, and makes other volumes that start from that capture. It waits for neither the catalog nor the bucket.
  * The children's VMs share their memory. A child has no `snapshot` until the capture is durable, and its own checkpoints
  * come after that. If the capture fails, each child saves those bytes itself. Where hosts need grants, the children have
- * the volume's terms, as with `fork_of`. After an error there are no new children, unless it is `unavailable`. */
+ * the volume's terms, as with `fork_of`, unless they have grants of their own. After an error there are no new children, unless it is `unavailable`. */
 export interface ForkVolumeRequest {
   /** As in CaptureVolumeRequest, and AwaitCapture takes its token. A repeat makes only the children that are lacking. */
   checkpoint?: CheckpointVolumeRequest;
@@ -734,6 +737,8 @@ export interface ForkVolumeRequest {
   /** The token of one of the volume's earlier captures, to fork in place of a new one. Only the name, the ID and the token of
    * `checkpoint` then count. If a merge has left that capture behind, the call pins its snapshot. */
   capture: string;
+  /** where hosts need grants and this one no longer holds `capture`: one that names its snapshot */
+  grant: string;
 }
 
 export interface ForkVolumeResponse {
@@ -1872,7 +1877,8 @@ export interface RollBackSandboxRequest {
  * 
  * The volume keeps its name, its sandbox, its terms and its schedule, and gets a new ID. Start its VM as after an open.
  * Its waiting captures still become durable. The rollback follows them as one more capture, and only then moves a sandbox's head.
- * The call waits for the catalog only if the host no longer holds the target. Under a grant, a sandbox needs `may_roll_back`. */
+ * The call waits for the catalog only if the host no longer holds the target. Under a grant, a sandbox needs `may_roll_back`
+ * until the rollback is durable. */
 export interface RollBackVolumeRequest {
   name: string;
   /** as in CheckpointVolumeRequest */
@@ -1946,6 +1952,8 @@ export interface SandboxCheckpoint {
   stayOpen: boolean;
   /** if set, the sandbox is not found unless it has this name */
   name: string;
+  /** Says that it takes the sandbox back to earlier files. Under a grant, that needs `may_roll_back`. */
+  rollsBack: boolean;
   /** ignored */
   receipt: Uint8Array;
 }
@@ -2272,7 +2280,7 @@ export interface Terms {
   sandbox: string;
   /** the generation that its open could depose */
   takeOver: bigint;
-  /** the host's agent may roll that sandbox back; see RollBackVolume */
+  /** allows a checkpoint with `rolls_back`: of that sandbox, if the grant named one */
   mayRollBack: boolean;
   /** of the root key under which `key` was made; 0 in the holds of earlier versions */
   rootVersion: number;

@@ -707,11 +707,13 @@ const schema: Schema = {
   Fork: {
     name: { type: "string" },
     sandbox: { type: "string" },
+    grant: { type: "string" },
   },
   ForkVolumeRequest: {
     checkpoint: { type: "CheckpointVolumeRequest", shape: "optional" },
     children: { type: "Fork", shape: "list" },
     capture: { type: "string" },
+    grant: { type: "string" },
   },
   ForkVolumeResponse: {
     children: { type: "Volume", shape: "list" },
@@ -1372,6 +1374,7 @@ const schema: Schema = {
     expectedSequence: { type: "bigint" },
     stayOpen: { type: "boolean" },
     name: { type: "string" },
+    rollsBack: { type: "boolean" },
     receipt: { type: "Uint8Array" },
   },
   SandboxResponse: {

@@ -232,6 +232,8 @@ class Volume:
         children: Sequence[str] | Mapping[str, str],
         *,
         capture: Capture | None = None,
+        grant: str = "",
+        child_grants: Mapping[str, str] | None = None,
         namespace: str = "",
         labels: Mapping[str, str] | None = None,
         ttl: timedelta | None = None,
@@ -242,15 +244,20 @@ class Volume:
         """Takes a `capture`, and opens volumes on it without waiting for the bucket. It returns those, and the capture.
 
         `children` has up to 256 names. As a mapping, it also names the sandbox that each one's first checkpoint creates.
-        With `capture`, it forks that earlier one of this volume's, and takes none. The children have this volume's grant.
+        With `capture`, it forks that earlier one of this volume's, and takes none. If the host no longer holds it, `grant` names its snapshot.
+        The children have this volume's grant, unless `child_grants` has one under their name.
         """
         if isinstance(children, str):
             raise TypeError("children is a list of names")
         sandboxes = children if isinstance(children, Mapping) else {}
+        grants = child_grants or {}
+        if strangers := sorted(grants.keys() - children):
+            raise ValueError(f"child_grants names {strangers}, which are not among the children")
         request = messages.ForkVolumeRequest(
             checkpoint=replace(self._saving(namespace, labels, ttl, vmm, as_is), token=token or new_token()),
-            children=[messages.Fork(name=name, sandbox=sandboxes.get(name, "")) for name in children],
+            children=[messages.Fork(name=name, sandbox=sandboxes.get(name, ""), grant=grants.get(name, "")) for name in children],
             capture=capture.info.token if capture else "",
+            grant=grant,
         )
         reply = self._service.fork_volume(request)
         return [Volume(self._service, info) for info in reply.children], Capture(self._service, self.name, present(reply.capture))

@@ -757,6 +757,9 @@ class Fork:
     """of the new volume"""
     sandbox: str = ""
     """The name of a new sandbox, which the child's first checkpoint creates, as with `save_as`. A child that never saves leaves nothing."""
+    grant: str = ""
+    """The child's own grant, as in ExtendVolumeRequest. The call then waits for the catalog. Where hosts need grants,
+    a child can save as `sandbox` only under a grant that names that sandbox, which its scheduler has created with no source."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -764,7 +767,7 @@ class ForkVolumeRequest:
     """Captures a volume, and makes other volumes that start from that capture. It waits for neither the catalog nor the bucket.
     The children's VMs share their memory. A child has no `snapshot` until the capture is durable, and its own checkpoints
     come after that. If the capture fails, each child saves those bytes itself. Where hosts need grants, the children have
-    the volume's terms, as with `fork_of`. After an error there are no new children, unless it is `unavailable`."""
+    the volume's terms, as with `fork_of`, unless they have grants of their own. After an error there are no new children, unless it is `unavailable`."""
     checkpoint: CheckpointVolumeRequest | None = None
     """As in CaptureVolumeRequest, and AwaitCapture takes its token. A repeat makes only the children that are lacking."""
     children: list[Fork] = field(default_factory=list)
@@ -772,6 +775,8 @@ class ForkVolumeRequest:
     capture: str = ""
     """The token of one of the volume's earlier captures, to fork in place of a new one. Only the name, the ID and the token of
     `checkpoint` then count. If a merge has left that capture behind, the call pins its snapshot."""
+    grant: str = ""
+    """where hosts need grants and this one no longer holds `capture`: one that names its snapshot"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -2012,7 +2017,8 @@ class RollBackVolumeRequest:
     
     The volume keeps its name, its sandbox, its terms and its schedule, and gets a new ID. Start its VM as after an open.
     Its waiting captures still become durable. The rollback follows them as one more capture, and only then moves a sandbox's head.
-    The call waits for the catalog only if the host no longer holds the target. Under a grant, a sandbox needs `may_roll_back`."""
+    The call waits for the catalog only if the host no longer holds the target. Under a grant, a sandbox needs `may_roll_back`
+    until the rollback is durable."""
     name: str = ""
     id: int = 0
     """as in CheckpointVolumeRequest"""
@@ -2088,6 +2094,8 @@ class SandboxCheckpoint:
     """with a generation of 0, leaves the holder as the writer; the sandbox must be empty"""
     name: str = ""
     """if set, the sandbox is not found unless it has this name"""
+    rolls_back: bool = False
+    """Says that it takes the sandbox back to earlier files. Under a grant, that needs `may_roll_back`."""
     receipt: builtins.bytes = b""
     """ignored"""
 
@@ -2455,7 +2463,7 @@ class Terms:
     take_over: int = 0
     """the generation that its open could depose"""
     may_roll_back: bool = False
-    """the host's agent may roll that sandbox back; see RollBackVolume"""
+    """allows a checkpoint with `rolls_back`: of that sandbox, if the grant named one"""
     root_version: int = 0
     """of the root key under which `key` was made; 0 in the holds of earlier versions"""
 
