@@ -40,6 +40,7 @@ var scenarios = []scenario{
 	{"age", true, (*bench).age},
 	{"others", true, (*bench).others},
 	{"deep", false, (*bench).deep},
+	{"writes", false, (*bench).writes},
 	{"files", false, (*bench).files},
 }
 
