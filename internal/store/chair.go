@@ -21,8 +21,9 @@ import (
 const (
 	// beaconTimeout is how long seals wait for a beacon to be written.
 	beaconTimeout = time.Second
-	// A large majority nearly always has a slow member. So one more witness is asked for every spareVoterPer beyond smallMajority.
-	smallMajority, spareVoterPer = 12, 3
+	// A majority nearly always has a slow member. So one more witness is asked for every spareVoterPer that it needs,
+	// but only one for each further caller that shares the poll.
+	spareVoterPer = 3
 )
 
 var (
@@ -99,14 +100,14 @@ func (n *beaconNode) Size() (nodes, buckets int) {
 	return len(n.peers.Others()) + 1, len(n.layers.guards)
 }
 
-func (n *beaconNode) AskMajority(key string, buckets []int, sample string) error {
-	return n.askMajority(context.Background(), Sought{Keys: []string{sample, key}, Buckets: buckets})
+func (n *beaconNode) AskMajority(key string, buckets []int, sample string, callers int) error {
+	return n.askMajority(context.Background(), Sought{Keys: []string{sample, key}, Buckets: buckets}, callers)
 }
 
-func (w *witnesses) askMajority(ctx context.Context, sought Sought) error {
+func (w *witnesses) askMajority(ctx context.Context, sought Sought, callers int) error {
 	p := w.newPoll(sought)
 	p.needMajority()
-	p.first += max(p.majority-smallMajority, 0) / spareVoterPer
+	p.first += min(p.majority/spareVoterPer, callers-1)
 	p.spares = len(p.unasked)
 	if err := p.run(ctx); err != nil || p.hasEnough() {
 		return err

@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -117,6 +119,22 @@ func TestChairsDivideTheBuckets(t *testing.T) {
 		}
 		if first, second := nodes[25].chaired.Load(), nodes[24].chaired.Load(); first != 1 || second != 1 || buckets[2].beacons.Load() > 0 {
 			t.Errorf("the chairs looked for %d and %d objects, and a bucket with none got %d beacons", first, second, buckets[2].beacons.Load())
+		}
+
+		nodes[24].delay.Store(int64(witnessLate))
+		verdicts := make(chan catalog.Verdicts, 3)
+		seal := func(layers ...schema.Layer) {
+			nodes[0].busily().VerifySoon(nil, layers, func(_ *batch.Batch, v catalog.Verdicts) { verdicts <- v })
+		}
+		unstored := upload(c.twin, 0)
+		seal(sound[1], sound[0])
+		seal(sound[1], unstored)
+		seal(sound[0])
+		if first := <-verdicts; len(first) != 1 {
+			t.Errorf("a seal has waited for a chair that has none of its layers; the first verdicts are %v", first)
+		}
+		if second, third := <-verdicts, <-verdicts; len(second)+len(third) != 2 {
+			t.Errorf("the seals of two chairs have the verdicts %v and %v", second, third)
 		}
 
 		for i, n := range nodes {

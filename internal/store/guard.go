@@ -111,7 +111,7 @@ func (f *fault) after(d time.Duration) error {
 
 // guard gives Layers its buckets, each behind a guard.
 func (l *Layers) guard(buckets []s3.Bucket) {
-	l.seals.Run = l.verifyBatch
+	l.seals.Run = l.verifyBySeat
 	l.seals.Spacing = l.sealSpacing
 	for i, bucket := range buckets {
 		g := &guard{Bucket: bucket, layers: l, index: i, budget: new(pace.Budget)}

@@ -172,7 +172,7 @@ func (c *sealCheck) runAlone(ctx context.Context, p *poll) (checksumsChecked boo
 	case errors.Is(err, errLateBeacon), s3.IsThrottled(err): // A store that is only slow or throttled gets no further load.
 		return false, fmt.Errorf("%w: %v", ErrBusy, err)
 	case errors.Is(err, beacon.ErrUnwritten): // A full bucket must not stop seals.
-		err = w.askMajority(ctx, Sought{Keys: c.keys})
+		err = w.askMajority(ctx, Sought{Keys: c.keys}, 1)
 	}
 	if errors.Is(err, errFewVotes) {
 		return false, nil
@@ -183,7 +183,6 @@ func (c *sealCheck) runAlone(ctx context.Context, p *poll) (checksumsChecked boo
 type chairsAnswer struct {
 	testimony
 	checksumsChecked bool
-	took             time.Duration
 }
 
 // awaitChairs returns the first answer that does not agree, or else one for them all.
@@ -194,7 +193,6 @@ func (w *witnesses) awaitChairs(awaited []string, answers <-chan chairsAnswer, c
 	ticker := time.NewTicker(witnessLate)
 	defer ticker.Stop()
 	all := chairsAnswer{testimony: testimony{found: true}, checksumsChecked: true}
-	var quickest time.Duration
 	for len(awaited) > 0 {
 		if i := slices.IndexFunc(awaited, w.isSilent); i >= 0 || waited >= patience {
 			return chairsAnswer{testimony: testimony{url: awaited[max(i, 0)], err: errLateChair}}
@@ -204,8 +202,6 @@ func (w *witnesses) awaitChairs(awaited []string, answers <-chan chairsAnswer, c
 			if !answer.agrees() {
 				return answer
 			}
-			quickest = cmp.Or(quickest, answer.took)
-			w.chairs.Compare(answer.url, answer.took, quickest)
 			all.checksumsChecked = all.checksumsChecked && answer.checksumsChecked
 			awaited = slices.DeleteFunc(awaited, func(url string) bool { return url == answer.url })
 		case <-ticker.C:
@@ -232,7 +228,9 @@ func (w *witnesses) askChair(ctx context.Context, url string, keys []string) (an
 	} else {
 		vouched, answer.err = w.peers.Chair(ctx, url, keys)
 	}
-	answer.took = time.Since(began)
+	if vouched.Found {
+		w.chairs.Note(url, time.Since(began))
+	}
 	answer.found, answer.checksumsChecked = vouched.Found, vouched.ProbedAt == w.layers.addresses
 	return answer
 }

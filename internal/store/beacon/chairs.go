@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -18,8 +19,8 @@ const (
 	nodesPerChair = 15
 	// A chair lags if it takes lagFactor times as long as the quickest of the others, and at least leastLag more.
 	lagFactor, leastLag = 2, 50 * time.Millisecond
-	// It is late for lagRests once it has lagged in mostLags more batches than it has not.
-	mostLags, lagRests = 20, time.Minute
+	// It is late for lagRests once it has lagged in mostLags batches in a row. Only the chairs that have answered within paceLasts count.
+	mostLags, lagRests, paceLasts = 12, time.Minute, time.Second
 )
 
 // Chairs chooses whom one node asks to vouch for its objects. Its zero value is ready to use.
@@ -27,10 +28,11 @@ type Chairs struct {
 	mu sync.Mutex
 	// These say until when a node is not asked, and until when it is asked only if no other candidate is prompt.
 	passedOver, late map[string]time.Time
-	lags             map[string]int
+	paces            map[string]*pace
 }
 
-func seats(nodes, buckets int) int { return max(min(nodes/nodesPerChair, buckets), 1) }
+// Seats returns how many chairs a cluster has. A bucket belongs to the seat of its index, modulo that.
+func Seats(nodes, buckets int) int { return max(min(nodes/nodesPerChair, buckets), 1) }
 
 // Choose returns each bucket's chair, or "" if no candidate is fit. It sorts the URLs of the running nodes, which include this one.
 // The candidates are those with the highest URLs, but those with much else to do come last.
@@ -46,7 +48,7 @@ func (c *Chairs) Choose(running []string, isOccupied func(url string) bool, node
 		}
 	}
 	ranked := append(free, occupied...)
-	seats := seats(nodes, buckets)
+	seats := Seats(nodes, buckets)
 	ranked = ranked[:min(Candidates*seats, len(ranked))]
 	chairs := make([]string, buckets)
 	for bucket := range chairs {
@@ -84,26 +86,41 @@ func (c *Chairs) PassOver(chair string, duration time.Duration) {
 // NoteLate is PassOver for a chair that still works. It stays in office if the others are no better.
 func (c *Chairs) NoteLate(chair string, duration time.Duration) { c.mark(&c.late, chair, duration) }
 
-// Compare is told how long a chair has taken for a batch, and how long the quickest of that batch's chairs has.
-// A store or a network that is slow for everybody delays them all, and so replaces none.
-func (c *Chairs) Compare(chair string, took, quickest time.Duration) {
-	if lags := c.countLag(chair, took >= max(lagFactor*quickest, quickest+leastLag)); lags >= mostLags {
+// A pace is how long a chair has lately taken.
+type pace struct {
+	average time.Duration
+	notedAt time.Time
+	lags    int // how many of its last answers in a row have found it lagging
+}
+
+// Note is told how long a chair has taken to agree. A store or a network that is slow for everybody delays all chairs, and so replaces none.
+func (c *Chairs) Note(chair string, took time.Duration) {
+	if lags := c.countLags(chair, took, time.Now()); lags >= mostLags {
 		c.NoteLate(chair, lagRests)
 	}
 }
 
-func (c *Chairs) countLag(chair string, lagged bool) (lags int) {
+func (c *Chairs) countLags(chair string, took time.Duration, now time.Time) int {
+	const averageOver = 8
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.lags == nil {
-		c.lags = map[string]int{}
+	maps.DeleteFunc(c.paces, func(_ string, p *pace) bool { return now.Sub(p.notedAt) > paceLasts })
+	if c.paces == nil {
+		c.paces = map[string]*pace{}
 	}
-	lags = max(c.lags[chair]-1, 0)
-	if lagged {
-		lags = c.lags[chair] + 1
+	own := cmp.Or(c.paces[chair], &pace{average: took})
+	c.paces[chair] = own
+	own.average += (took - own.average) / averageOver
+	own.notedAt = now
+	quickest := own.average
+	for _, p := range c.paces {
+		quickest = min(quickest, p.average)
 	}
-	c.lags[chair] = lags % mostLags
-	return lags
+	own.lags++
+	if min(own.average, took) < max(lagFactor*quickest, quickest+leastLag) {
+		own.lags = 0
+	}
+	return own.lags
 }
 
 func (c *Chairs) mark(until *map[string]time.Time, chair string, duration time.Duration) {

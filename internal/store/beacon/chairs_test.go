@@ -18,7 +18,8 @@ func TestOnlyAChairThatKeepsLaggingBehindTheOthersIsReplaced(t *testing.T) {
 	} {
 		var chairs Chairs
 		for i := range 10 * mostLags {
-			chairs.Compare("c", c.took(i), c.quickest(i))
+			chairs.Note("x", c.quickest(i))
+			chairs.Note("c", c.took(i))
 		}
 		if got := chairs.Choose([]string{"a", "b", "c"}, func(string) bool { return false }, 3, 1)[0]; got != c.want {
 			t.Errorf("if %s, the chair is %s", name, got)

@@ -43,8 +43,8 @@ type Cluster interface {
 	ProbeChecksums(buckets []int) (passed func() bool)
 	// FindBeacon fails unless this node finds a beacon.
 	FindBeacon(key string, buckets []int) error
-	// AskMajority fails if most nodes do not find a beacon and one object.
-	AskMajority(key string, buckets []int, sample string) error
+	// AskMajority fails if most nodes do not find a beacon and one object. So many callers wait for it.
+	AskMajority(key string, buckets []int, sample string, callers int) error
 	// Size returns how many nodes and buckets there are.
 	Size() (nodes, buckets int)
 }
@@ -93,8 +93,8 @@ func ForOneNode(cluster Cluster) *Rounds {
 	return r
 }
 
-// isOneOfSeveral reports whether a batch of seals waits for other chairs' rounds too.
-func (r *Rounds) isOneOfSeveral() bool { return !r.forOneNode && seats(r.cluster.Size()) > 1 }
+// isOneOfSeveral reports whether a seal of several layers may wait for other chairs' rounds too.
+func (r *Rounds) isOneOfSeveral() bool { return !r.forOneNode && Seats(r.cluster.Size()) > 1 }
 
 func (r *Rounds) spacing() time.Duration {
 	nodes, buckets := r.cluster.Size()
@@ -147,7 +147,7 @@ func (r *Rounds) run(claims []*claim) {
 	}
 	claims = foundWithin(time.Since(began)/4, claims)
 	if len(claims) > 0 {
-		o.err = r.poll(key, bucketsOf(claims), claims[len(claims)-1].Sample)
+		o.err = r.poll(key, claims)
 		o.checksumsChecked = o.err == nil && checksumsPassed()
 	}
 }
@@ -191,7 +191,8 @@ func (c *claim) isFound() bool {
 
 // poll has this node look for its beacon too, in case its address changed between the write and the looks.
 // The majority also looks for one of the objects, since the beacon may have gone over an old connection, which still leads to the original.
-func (r *Rounds) poll(beacon string, buckets []int, sample string) error {
+func (r *Rounds) poll(beacon string, claims []*claim) error {
+	buckets, sample := bucketsOf(claims), claims[len(claims)-1].Sample
 	own := make(chan error, 1)
 	go func() {
 		var err error
@@ -199,7 +200,7 @@ func (r *Rounds) poll(beacon string, buckets []int, sample string) error {
 		defer panics.Recover("looking for a beacon", &err)
 		err = r.cluster.FindBeacon(beacon, buckets)
 	}()
-	if err := r.cluster.AskMajority(beacon, buckets, sample); err != nil {
+	if err := r.cluster.AskMajority(beacon, buckets, sample, len(claims)); err != nil {
 		return err
 	}
 	return <-own
