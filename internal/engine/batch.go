@@ -9,6 +9,9 @@ import (
 // and one background decision may follow.
 const CommitBytes = 512 << 10
 
+// ErrCorruptBatch means that a batch's bytes are not a list of writes.
+var ErrCorruptBatch = errors.New("corrupt batch")
+
 // An Op is a kind of write.
 type Op byte
 
@@ -39,19 +42,41 @@ func (b *Batch) Add(op Op, key, value []byte) {
 
 // Each visits the writes in order, until visit fails.
 func (b *Batch) Each(visit func(op Op, key, value []byte) error) error {
-	for rest := b.data; len(rest) > 0; {
-		op := Op(rest[0])
-		key, afterKey, keyOK := cut(rest[1:])
-		value, afterValue, valueOK := cut(afterKey)
-		if !keyOK || !valueOK || op < Put || op > Delete {
-			return errors.New("corrupt batch")
+	for at := 0; at < len(b.data); {
+		op, key, value, next := b.At(at)
+		if next == 0 {
+			return ErrCorruptBatch
 		}
 		if err := visit(op, key, value); err != nil {
 			return err
 		}
-		rest = afterValue
+		at = next
 	}
 	return nil
+}
+
+// At returns the write that begins at an offset in Bytes, and the offset after it. That is 0 if the write is corrupt.
+func (b *Batch) At(offset int) (op Op, key, value []byte, next int) {
+	data := b.data
+	op = Op(data[offset])
+	if op < Put || op > Delete {
+		return 0, nil, nil, 0
+	}
+	const short = 0x80 // Nearly all lengths are below this, and so take one byte.
+	if keyAt := offset + 2; keyAt <= len(data) && data[keyAt-1] < short {
+		keyEnd := keyAt + int(data[keyAt-1])
+		if keyEnd < len(data) && data[keyEnd] < short {
+			if end := keyEnd + 1 + int(data[keyEnd]); end <= len(data) {
+				return op, data[keyAt:keyEnd:keyEnd], data[keyEnd+1 : end : end], end
+			}
+		}
+	}
+	key, afterKey, keyOK := cut(data[offset+1:])
+	value, afterValue, valueOK := cut(afterKey)
+	if !keyOK || !valueOK {
+		return 0, nil, nil, 0
+	}
+	return op, key, value, len(data) - len(afterValue)
 }
 
 func cut(data []byte) (field, rest []byte, ok bool) {

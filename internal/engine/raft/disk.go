@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/shortage"
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
@@ -106,9 +107,9 @@ func (k *supervisor) openDisk(id uint64) (*disk, error) {
 	d.rows, rowsErr = breaker.Get(d.breaker, func() (*rows.Rows, error) {
 		return rows.Open(opts)
 	})
-	var apply func(*pb.Entry) error
+	var apply func([]*pb.Entry) error
 	if rowsErr == nil {
-		applied, apply = d.rows.Applied(), d.replay
+		applied, apply = d.rows.Applied(), d.replayer()
 	}
 	loaded := time.Now()
 	d.log, err = raftlog.Open(raftlog.Options{
@@ -134,17 +135,28 @@ func (k *supervisor) rowsOptions(dir string, fuse *breaker.Breaker) rows.Options
 
 // applyEntry applies a committed entry to the rows.
 func (d *disk) applyEntry(entry *pb.Entry) (rows.Result, error) {
-	var data []byte
-	if entry.GetType() == pb.EntryNormal {
-		data = entry.GetData()
-	}
-	return d.rows.Apply(positionOf(entry), data)
+	return d.rows.Apply(positionOf(entry), dataForRows(entry))
 }
 
-// replay is applyEntry for an entry whose result nobody waits for.
-func (d *disk) replay(entry *pb.Entry) error {
-	_, err := d.applyEntry(entry)
-	return err
+// replayer returns a function that applies the entries of a start, whose results nobody waits for.
+func (d *disk) replayer() func([]*pb.Entry) error {
+	replay := d.rows.Replay()
+	return func(entries []*pb.Entry) error {
+		return replay.Apply(func(yield func(engine.Position, []byte) bool) {
+			for _, entry := range entries {
+				if !yield(positionOf(entry), dataForRows(entry)) {
+					return
+				}
+			}
+		})
+	}
+}
+
+func dataForRows(entry *pb.Entry) []byte {
+	if entry.GetType() != pb.EntryNormal {
+		return nil
+	}
+	return entry.GetData()
 }
 
 func (d *disk) status() (status cluster.Replica) {

@@ -108,7 +108,7 @@ func openStoredWAL(dir string, replicas map[ids.Shard]storedReplica) (*wal.WAL, 
 }
 
 // openLog gives apply the committed entries after an index.
-func (r storedReplica) openLog(fuse *breaker.Breaker, ahead *wal.WAL, applied uint64, apply func(*pb.Entry) error) (*raftlog.Log, error) {
+func (r storedReplica) openLog(fuse *breaker.Breaker, ahead *wal.WAL, applied uint64, apply func([]*pb.Entry) error) (*raftlog.Log, error) {
 	const segment = 16 << 20
 	return raftlog.Open(raftlog.Options{
 		Dir: r.dir, ID: r.id, WAL: ahead, Applied: applied, Segment: raftlog.Size{Bytes: segment, Entries: segment},
@@ -123,7 +123,7 @@ func (r storedReplica) open(d *disk, ahead *wal.WAL) (err error) {
 	if err != nil {
 		return err
 	}
-	d.log, err = r.openLog(d.breaker, ahead, d.rows.Applied(), d.replay)
+	d.log, err = r.openLog(d.breaker, ahead, d.rows.Applied(), d.replayer())
 	if err == nil && d.rows.Applied() < d.log.NeedsRows() {
 		err = fmt.Errorf("the rows are at entry %d, but the log begins after %d", d.rows.Applied(), d.log.NeedsRows())
 	}
@@ -131,10 +131,8 @@ func (r storedReplica) open(d *disk, ahead *wal.WAL) (err error) {
 }
 
 func (d *disk) replayAndVisit(shard ids.Shard, visit VisitReplica) error {
-	for _, entry := range d.log.Recent() {
-		if err := d.replay(entry); err != nil {
-			return err
-		}
+	if err := d.replayer()(d.log.Recent()); err != nil {
+		return err
 	}
 	at := d.rows.AppliedAt()
 	at.Term = max(at.Term, d.log.Status().Log.Term) // Rows of formats up to 10 have no term.

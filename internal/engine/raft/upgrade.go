@@ -132,12 +132,14 @@ func (r storedReplica) peek(key []byte, copied storedReplica, ahead *wal.WAL) ([
 		value, applied, err = rows.ReadEarlier(rows.Options{Dir: r.dir, Breaker: d.breaker, Log: quietLog}, key)
 		return err
 	})
-	note := func(entry *pb.Entry) error {
-		if entry.GetType() != pb.EntryNormal || entry.GetIndex() <= applied {
-			return nil
-		}
-		for _, put := range rows.Puts(entry.GetData(), key) {
-			value = slices.Clone(put)
+	note := func(entries []*pb.Entry) error {
+		for _, entry := range entries {
+			if entry.GetIndex() <= applied {
+				continue
+			}
+			for _, put := range rows.Puts(dataForRows(entry), key) {
+				value = slices.Clone(put)
+			}
 		}
 		return nil
 	}
@@ -147,8 +149,6 @@ func (r storedReplica) peek(key []byte, copied storedReplica, ahead *wal.WAL) ([
 	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
-	for _, entry := range d.log.Recent() {
-		_ = note(entry) // it cannot fail
-	}
+	_ = note(d.log.Recent()) // it cannot fail
 	return value, d.close()
 }

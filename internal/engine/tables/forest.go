@@ -1,6 +1,10 @@
 package tables
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/tidemark/tidemark/internal/engine"
+)
 
 // A forest is a sorted map with one tree for each table, which is the first byte of a key. So the
 // small tables that change all the time have shallow trees. Any number of goroutines may read it at once.
@@ -39,28 +43,23 @@ func (f *forest) get(key []byte) (value []byte, found bool) {
 
 // put stores a row. Its key is not empty, and neither slice points into a page.
 func (f *forest) put(key, value []byte) {
-	t := f.treeOf(key)
-	if t == nil {
-		t = &tree{pool: f.pool}
-		missing := max(int(key[0])+1-len(f.trees), 0)
-		f.trees = append(f.trees, make([]*tree, missing)...)
-		f.trees[key[0]] = t
-	}
-	added := t.put(key[1:], value)
-	if added {
-		f.rows++
-	}
+	f.rows += f.ensureTree(key[0]).apply(engine.Put, key[1:], value)
 }
 
 func (f *forest) delete(key []byte) {
-	t := f.treeOf(key)
-	if t == nil {
-		return
+	if t := f.treeOf(key); t != nil {
+		f.rows += t.apply(engine.Delete, key[1:], nil)
 	}
-	found := t.delete(key[1:])
-	if found {
-		f.rows--
+}
+
+func (f *forest) ensureTree(table byte) *tree {
+	if missing := int(table) + 1 - len(f.trees); missing > 0 {
+		f.trees = append(f.trees, make([]*tree, missing)...)
 	}
+	if f.trees[table] == nil {
+		f.trees[table] = newTree(f.pool)
+	}
+	return f.trees[table]
 }
 
 // clear deletes all rows.

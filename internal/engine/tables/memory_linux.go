@@ -19,9 +19,12 @@ func discardMemory(region []byte, offset, size int) {
 	_ = unix.Madvise(region[offset:][:size], unix.MADV_DONTNEED)
 }
 
+// preferHuge lets memory get huge pages when it is first written. A failure only leaves it ordinary ones.
+func preferHuge(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+
 // makeHuge backs unused memory by a huge page. After any failure it gets ordinary pages.
 func makeHuge(memory []byte) {
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	preferHuge(memory)
 	if err := unix.Madvise(memory, unix.MADV_POPULATE_WRITE); err != nil { // as before Linux 5.14
 		_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // or the first write would wait for it
 	}

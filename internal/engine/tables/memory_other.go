@@ -11,3 +11,5 @@ func unmapMemory([]byte) {}
 func discardMemory([]byte, int, int) {}
 
 func makeHuge([]byte) {}
+
+func preferHuge([]byte) {}

@@ -99,9 +99,8 @@ func sharedBytes(a, b []byte) int {
 	return n
 }
 
-// write makes a page of a planned shape from the packer's rows.
-func (p *pool) write(from int, s shape) pageID {
-	rows := &p.packer.rows
+// write makes a page of a planned shape from a packer's rows.
+func (p *pool) write(rows *rowList, from int, s shape) pageID {
 	if s.size() > capacity {
 		return p.writeLarge(rows.row(from))
 	}

@@ -2,6 +2,7 @@ package tables
 
 import (
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -21,8 +22,12 @@ type pageID uint32
 
 // A pool provides pages. They all have one size, so any freed page suits any later need.
 type pool struct {
-	heap    []*page // the lowest numbers
-	regions [][]page
+	heap    [heapPages]*page // the lowest numbers
+	regions atomic.Pointer[[][]page]
+
+	// Several trees take and give back pages at once while the pool is loading.
+	loading bool
+	mu      sync.Mutex
 	mapped  [][]byte
 	issued  int
 	free    []pageID
@@ -33,17 +38,19 @@ type pool struct {
 }
 
 func (p *pool) page(id pageID) *page {
-	if int(id) < len(p.heap) {
+	if id < heapPages {
 		return p.heap[id]
 	}
 	id -= heapPages
-	return &p.regions[id/regionPages][id%regionPages]
+	return &(*p.regions.Load())[id/regionPages][id%regionPages]
 }
 
 func (p *pool) inUse() int { return p.issued - len(p.free) }
 
 // take returns a page with any content.
 func (p *pool) take() pageID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if last := len(p.free) - 1; last >= 0 {
 		id := p.free[last]
 		p.free = p.free[:last]
@@ -52,9 +59,9 @@ func (p *pool) take() pageID {
 	}
 	switch {
 	case p.issued < heapPages:
-		p.heap = append(p.heap, new(page))
+		p.heap[p.issued] = new(page)
 	case (p.issued-heapPages)%regionPages == 0:
-		p.regions = append(p.regions, p.newRegion())
+		p.regions.Store(new(append(p.allRegions(), p.newRegion())))
 	}
 	if p.issued >= leastForHugePages && (p.issued-heapPages)%hugePage == 0 {
 		p.prepareHugePage()
@@ -63,11 +70,21 @@ func (p *pool) take() pageID {
 	return pageID(p.issued - 1)
 }
 
+func (p *pool) allRegions() [][]page {
+	if regions := p.regions.Load(); regions != nil {
+		return *regions
+	}
+	return nil
+}
+
 // newRegion falls back on the heap, because a committed batch must be applied whatever it takes.
 func (p *pool) newRegion() []page {
 	memory, err := mapMemory(regionPages * pageSize)
 	if err != nil {
 		return make([]page, regionPages)
+	}
+	if p.loading && len(p.mapped) > 0 { // A load would outrun prepareHugePage.
+		preferHuge(memory)
 	}
 	p.mapped = append(p.mapped, memory)
 	return unsafe.Slice((*page)(unsafe.Pointer(unsafe.SliceData(memory))), regionPages)
@@ -76,7 +93,7 @@ func (p *pool) newRegion() []page {
 // prepareHugePage gets one for the memory after the next hugePage pages. That halves the wait for a row that is not
 // cached. But getting it can take milliseconds, so the writer, who has the shard's lock, leaves it to a goroutine.
 func (p *pool) prepareHugePage() {
-	if len(p.mapped) < len(p.regions) {
+	if len(p.mapped) < len(p.allRegions()) {
 		return
 	}
 	ahead := (p.issued-heapPages)%regionPages + hugePage
@@ -90,6 +107,8 @@ func (p *pool) prepareHugePage() {
 
 // giveBack frees a page, and those that continue it.
 func (p *pool) giveBack(id pageID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.free = append(p.free, id)
 	for at := p.page(id); at.continued; at = p.page(at.next) {
 		p.free = append(p.free, at.next)

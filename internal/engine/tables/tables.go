@@ -67,6 +67,11 @@ func (t *Tables) Apply(batch *engine.Batch) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.applyLocked(batch)
+}
+
+// applyLocked takes a batch that has been checked.
+func (t *Tables) applyLocked(batch *engine.Batch) error {
 	if t.closed {
 		return ErrClosed
 	}

@@ -45,8 +45,8 @@ func TestSmallTablesMapNoMemory(t *testing.T) {
 		batch.Add(engine.Put, []byte{'a' + table}, []byte("value"))
 	}
 	mustApply(t, tables, nil, batch)
-	if len(tables.rows.pool.regions) > 0 || tables.Bytes() > 100<<10 {
-		t.Fatalf("twenty rows take %d bytes and %d regions", tables.Bytes(), len(tables.rows.pool.regions))
+	if len(tables.rows.pool.allRegions()) > 0 || tables.Bytes() > 100<<10 {
+		t.Fatalf("twenty rows take %d bytes and %d regions", tables.Bytes(), len(tables.rows.pool.allRegions()))
 	}
 }
 

@@ -9,9 +9,12 @@ import (
 // A tree has the rows of one table, without the first byte of their keys. It has two levels of
 // indexes above its pages. The upper one has about 100 bytes for each 300 KiB of rows, so it needs no third.
 type tree struct {
-	pool  *pool
-	nodes index[node]
+	pool   *pool
+	packer *packer // the pool's, except in a load
+	nodes  index[node]
 }
+
+func newTree(pages *pool) *tree { return &tree{pool: pages, packer: &pages.packer} }
 
 // A node is an index of pages. It is never empty.
 type node = index[pageID]

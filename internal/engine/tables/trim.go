@@ -17,8 +17,8 @@ func (t *Tables) Trim(limit int64) {
 // trim begins with the pages that take will come to last.
 func (p *pool) trim(pages int) {
 	for end := min(p.trimmed+pages, len(p.free)); p.trimmed < end; p.trimmed++ {
-		if id := p.free[p.trimmed]; int(id) >= len(p.heap) {
-			whole := unsafe.Slice((*byte)(unsafe.Pointer(&p.regions[(id-heapPages)/regionPages][0])), regionPages*pageSize)
+		if id := p.free[p.trimmed]; id >= heapPages {
+			whole := unsafe.Slice((*byte)(unsafe.Pointer(&p.allRegions()[(id-heapPages)/regionPages][0])), regionPages*pageSize)
 			discardMemory(whole, int((id-heapPages)%regionPages)*pageSize, pageSize)
 		}
 	}

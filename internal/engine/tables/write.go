@@ -1,5 +1,7 @@
 package tables
 
+import "github.com/tidemark/tidemark/internal/engine"
+
 // Splitting a full page in halves could leave all pages half empty, which would double a shard's
 // memory. So a full page shares its rows with its neighbours, and three pages become four only if
 // all are nearly full. Likewise, five become four as soon as their rows fit.
@@ -19,6 +21,18 @@ const (
 	mostPages = 128 // in a node
 	smallTree = 4   // nodes
 )
+
+// apply makes a write, and returns by how much that has changed the number of rows.
+func (t *tree) apply(op engine.Op, key, value []byte) int64 {
+	if op == engine.Put {
+		if added := t.put(key, value); added {
+			return 1
+		}
+	} else if found := t.delete(key); found {
+		return -1
+	}
+	return 0
+}
 
 // put stores a row, and reports whether it is new.
 func (t *tree) put(key, value []byte) (added bool) {
@@ -70,7 +84,7 @@ func (t *tree) makeRoom(at position, p *page, w write) {
 			return
 		}
 	}
-	packer := &t.pool.packer
+	packer := t.packer
 	packer.rows.reset()
 	appends := t.isLast(at) && w.row == int(p.count)
 	if appends && p.used()+int(p.stride)+len(w.value) > packedSize {
@@ -103,12 +117,12 @@ func (t *tree) isSmall() bool { return t.nodes.len() <= smallTree }
 
 // appendPage adds a page with one row at the tree's end.
 func (t *tree) appendPage(b bound, key, value []byte) {
-	packer := &t.pool.packer
+	packer := t.packer
 	packer.rows.reset()
 	packer.rows.add(nil, key, value)
 	last := t.nodes.len() - 1
 	pages := &t.nodes.items[last]
-	pages.insert(pages.len(), b, t.pool.write(0, packer.planFull(capacity)[0]))
+	pages.insert(pages.len(), b, t.pool.write(&packer.rows, 0, packer.planFull(capacity)[0]))
 	t.balance(last)
 }
 
@@ -149,9 +163,9 @@ func (t *tree) merge(at position) {
 	if used > wanted*(packedSize-leastRoom) {
 		return
 	}
-	t.pool.packer.rows.reset()
+	t.packer.rows.reset()
 	t.gather(at.node, from, to)
-	t.rewrite(at.node, from, to, t.pool.packer.planEven(packedSize))
+	t.rewrite(at.node, from, to, t.packer.planEven(packedSize))
 }
 
 // around returns the pages [from, to) of a node that are within reach of one.
@@ -165,13 +179,13 @@ func (t *tree) around(at position, reach int) (from, to int) {
 func (t *tree) gather(node, from, to int) {
 	for _, id := range t.nodes.items[node].items[from:to] {
 		p := t.pool.page(id)
-		t.pool.packer.rows.addRows(t.pool, p, nil, 0, int(p.count))
+		t.packer.rows.addRows(t.pool, p, nil, 0, int(p.count))
 	}
 }
 
 // gatherWith gives the packer the rows of a page, as they are after a write.
 func (t *tree) gatherWith(p *page, w write) {
-	rows := &t.pool.packer.rows
+	rows := &t.packer.rows
 	rows.addRows(t.pool, p, nil, 0, w.row)
 	rows.add(nil, w.key, w.value)
 	rest := w.row
@@ -189,13 +203,13 @@ func (t *tree) rewrite(node, from, to int, plan []shape) {
 		t.pool.giveBack(id)
 	}
 	pages.remove(from, to)
-	rows := &t.pool.packer.rows
+	rows := &t.packer.rows
 	first := 0
 	for i, s := range plan {
 		if i > 0 {
 			b = boundBetween(rows.key(first-1), rows.key(first))
 		}
-		pages.insert(from+i, b, t.pool.write(first, s))
+		pages.insert(from+i, b, t.pool.write(rows, first, s))
 		first += s.count
 	}
 	t.balance(node)

@@ -19,6 +19,7 @@ func StreamDir(replicaDir string) string { return filepath.Join(replicaDir, "log
 // Open opens or creates a log, and reads and checks all that a start would replay.
 func Open(opts Options) (*Log, error) {
 	l := &Log{opts: opts, synced: make(chan struct{}, 1)}
+	defer func() { l.opts.Apply = nil }() // It may keep large buffers.
 	var err error
 	l.refill, err = readRefill(opts.Dir)
 	if err != nil {
@@ -116,13 +117,13 @@ func (l *Log) applyCommitted() error {
 	if l.opts.Apply == nil || l.opts.Applied < l.recent.after.Index {
 		return nil
 	}
-	for l.opts.Applied < min(l.state.Commit, l.recent.end().Index) {
-		if err := l.opts.Apply(l.recent.from(l.opts.Applied + 1)[0]); err != nil {
-			return err
-		}
-		l.opts.Applied++
+	last := min(l.state.Commit, l.recent.end().Index)
+	if last <= l.opts.Applied {
+		return nil
 	}
-	return nil
+	entries := l.recent.from(l.opts.Applied + 1)[:last-l.opts.Applied]
+	l.opts.Applied = last
+	return l.opts.Apply(entries)
 }
 
 // readSegment visits a segment's records, and returns the position after the last whole one.

@@ -29,7 +29,7 @@ type Options struct {
 	Log     *slog.Logger
 	// Apply, if set, is given the committed entries after Applied while Open reads them, so that a
 	// long log need not fit in memory.
-	Apply func(*pb.Entry) error
+	Apply func([]*pb.Entry) error
 	// Learn is told of each committed member list, before Status shows it.
 	Learn func(cluster.Members)
 }

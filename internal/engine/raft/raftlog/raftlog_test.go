@@ -221,11 +221,13 @@ func TestOpeningAppliesTheCommittedEntriesAndKeepsFewInMemory(t *testing.T) {
 	l.must(l.Close())
 	opts, applied := l.opts, uint64(7)
 	opts.Applied, opts.Breaker = applied, breaker.New()
-	opts.Apply = func(got *pb.Entry) error {
-		if want := l.entries[applied]; string(got.GetData()) != string(want.GetData()) {
-			t.Errorf("%v was applied, want %v", got, want)
+	opts.Apply = func(entries []*pb.Entry) error {
+		for _, got := range entries {
+			if want := l.entries[applied]; string(got.GetData()) != string(want.GetData()) {
+				t.Errorf("%v was applied, want %v", got, want)
+			}
+			applied++
 		}
-		applied++
 		return nil
 	}
 	var err error

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/enginetest"
+	"github.com/tidemark/tidemark/internal/engine/tables"
 )
 
 var layers = flag.Int("layers", 1_000_000, "in the shard of BenchmarkRestart")
@@ -23,12 +24,9 @@ func BenchmarkRestart(b *testing.B) {
 		opts := testOptions(b.TempDir())
 		r, err := Open(opts)
 		check(err)
-		var applying time.Duration
 		apply := func(batch *engine.Batch) {
 			entry := engine.AppendCommit(nil, engine.Guard{Seq: r.Applied()}, batch)
-			began := time.Now()
 			_, err := r.Apply(engine.Position{Term: 1, Index: r.Applied() + 1}, entry)
-			applying += time.Since(began)
 			check(err)
 		}
 		workload := enginetest.NewWorkload(*layers)
@@ -43,14 +41,21 @@ func BenchmarkRestart(b *testing.B) {
 		b.ReportMetric(time.Since(began).Seconds(), "s-to-load")
 
 		size := int(r.CheckpointSize())
-		applying = 0
-		for logged := 0; logged < size; {
-			var batch engine.Batch
-			for range 50 {
-				workload.AddReference(&batch)
+		replay := r.Replay()
+		var applying time.Duration
+		for logged := 0; logged < size; logged += tables.LoadBytes {
+			var segment [][]byte
+			for bytes := 0; bytes < tables.LoadBytes; {
+				var batch engine.Batch
+				for range 50 {
+					workload.AddReference(&batch)
+				}
+				segment = append(segment, engine.AppendCommit(nil, engine.Guard{Seq: r.Applied() + uint64(len(segment))}, &batch))
+				bytes += len(batch.Bytes())
 			}
-			apply(&batch)
-			logged += len(batch.Bytes())
+			began := time.Now()
+			check(replay.Apply(after(r.Applied(), segment)))
+			applying += time.Since(began)
 		}
 		b.ReportMetric(applying.Seconds(), "s-to-replay")
 		b.ReportMetric(float64(r.current.Load().saved.Load().Size)/1e6, "MB-of-file")

@@ -88,22 +88,33 @@ func (db *database) loadFrom(file *checkpointReader) error {
 	if err := db.openCold(file.summary); err != nil {
 		return err
 	}
-	overflow := spill{db: db, reserved: file.summary.Memory}
+	// A load leaves a few pages partly empty.
+	overflow := spill{db: db, reserved: file.summary.Memory + file.summary.Memory/64}
 	defer overflow.close()
-	var scratch []byte
-	return file.each(func(page *engine.Batch) (err error) {
-		if err := r.stopped(); err != nil {
-			return err
-		}
-		if scratch, err = db.appendWrites(scratch[:0], page); err != nil {
-			return err
-		}
-		writes := engine.BatchOf(scratch)
-		if err := db.hot.Apply(writes); err != nil {
+	var loader tables.Loader
+	var gathered []byte
+	load := func() error {
+		writes := engine.BatchOf(gathered)
+		gathered = gathered[:0]
+		if err := loader.Apply(db.hot, writes); err != nil {
 			return err
 		}
 		return overflow.note(writes)
+	}
+	err := file.each(func(page *engine.Batch) (err error) {
+		if err := r.stopped(); err != nil {
+			return err
+		}
+		gathered, err = db.appendWrites(gathered, page)
+		if err != nil || uint64(len(gathered)) < min(tables.LoadBytes, spillBytes/2) {
+			return err
+		}
+		return load()
 	})
+	if err != nil {
+		return err
+	}
+	return load()
 }
 
 // openCold opens the cold rows that a checkpoint rests on.

@@ -187,11 +187,17 @@ func (r *Rows) write(at engine.Position, commit, own *engine.Batch) error {
 	if err != nil {
 		return err
 	}
-	var state [stateWithoutTerm + 8]byte
-	all := engine.BatchOf(data)
-	all.Add(engine.Put, stateKey, appendState(state[:0], at, r.guard))
+	all := r.withState(data, at)
 	r.scratch = all.Bytes()
 	return db.hot.Apply(all)
+}
+
+// withState appends the row at stateKey to some writes.
+func (r *Rows) withState(writes []byte, at engine.Position) *engine.Batch {
+	var state [stateWithoutTerm + 8]byte
+	all := engine.BatchOf(writes)
+	all.Add(engine.Put, stateKey, appendState(state[:0], at, r.guard))
+	return all
 }
 
 // Check returns an error if a batch must not enter the log, where it would stop every replica.
