@@ -46,7 +46,7 @@ func TestThreeOldDisksForgetNoAcknowledgedDecision(t *testing.T) {
 
 func TestResumesByNameNeedNoWriteToTheBucket(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: withoutLease})
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: answeringThroughOutages})
 	w.check(w.host.TakeTicket(w.ctx))
 	family := w.popularOn(0)
 	template := family[0]

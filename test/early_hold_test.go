@@ -9,7 +9,7 @@ import (
 
 func TestALostOpenReleasesItsEarlyHold(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1, Configure: withoutLease})
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1, Configure: answeringThroughOutages})
 	template := w.publishDurably()
 	w.check(w.host.TakeTicket(w.ctx))
 	w.check(failure(w.sdk.CreateSandbox(w.ctx, "default/first", client.SandboxOptions{Source: template.Id})))

@@ -17,7 +17,7 @@ func TestTwoFastClocksGetALostPinNoOtherAnswer(t *testing.T) {
 	const ahead = time.Minute
 	clock := filepath.Join(t.TempDir(), "clock")
 	w, lose := startDoubtingWith(t, local.Options{Configure: func(i int, c *config.Node) {
-		withoutLease(i, c)
+		answeringThroughOutages(i, c)
 		c.Testing.ClockFile = clock
 	}})
 	calls, holder := w.sdk.Raw(), w.host.ID()

@@ -31,7 +31,7 @@ func (w *world) enrolledHost() *client.Host {
 
 func TestALostDraftKeepsItsParentAndIsUploadedAgain(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: withoutLease})
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: answeringThroughOutages})
 	var onShard [2][]saved
 	for len(onShard[0]) < 2 || len(onShard[1]) < 2 { // A new chain may begin on any shard.
 		published := w.publishDurably()

@@ -52,7 +52,7 @@ func TestTheProductRefusesWhatIsOnlyForTheLab(t *testing.T) {
 		t.Fatal(err)
 	}
 	path := filepath.Join(t.TempDir(), "node.toml")
-	for _, switches := range []config.Testing{{Filler: true}, {ClockFile: os.DevNull}, {FullMarkOnly: true}, {RecordEvery: time.Second}, {RebuildKiB: 1}, {ColdRows: true}, {WithoutLease: true}} {
+	for _, switches := range []config.Testing{{Filler: true}, {ClockFile: os.DevNull}, {FullMarkOnly: true}, {RecordEvery: time.Second}, {RebuildKiB: 1}, {ColdRows: true}, {WithoutLease: true}, {SteadyLeaders: true}} {
 		settings.Testing = switches
 		if err := settings.Save(path); err != nil {
 			t.Fatal(err)

@@ -14,10 +14,16 @@ import (
 
 // startDoubting returns a function that runs some calls, and then has the shard lose them.
 func startDoubting(t *testing.T) (_ *world, lose func(calls func())) {
-	return startDoubtingWith(t, local.Options{Configure: withoutLease})
+	return startDoubtingWith(t, local.Options{Configure: answeringThroughOutages})
 }
 
 func withoutLease(_ int, c *config.Node) { c.Testing.WithoutLease = true }
+
+// answeringThroughOutages also keeps the leaders, because a new one adds no layer until it has written to the bucket.
+func answeringThroughOutages(i int, c *config.Node) {
+	withoutLease(i, c)
+	c.Testing.SteadyLeaders = true
+}
 
 func startDoubtingWith(t *testing.T, o local.Options) (_ *world, lose func(calls func())) {
 	o.Nodes = 3

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAForkIsGrantedAfterItsOriginalsExtensionWasLost(t *testing.T) {
-	s := newSchedulerIn(startWorld(t, 3, withGrants, withoutLease))
+	s := newSchedulerIn(startWorld(t, 3, withGrants, answeringThroughOutages))
 	w, h := s.w, s.host
 	content := files{"disk": noise(4 * page)}
 	const firstGrant = 15 * time.Second

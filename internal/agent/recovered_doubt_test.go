@@ -23,7 +23,7 @@ type lostPin struct {
 
 // losePinInPowerCut leaves the host with only what had reached its disk.
 func losePinInPowerCut(t *testing.T) lostPin {
-	s := newSchedulerIn(startWorld(t, 3, withGrants, withoutLease))
+	s := newSchedulerIn(startWorld(t, 3, withGrants, answeringThroughOutages))
 	loopdisk.Need(t)
 	w, h := s.w, s.host
 	h.KillAll()

@@ -24,7 +24,7 @@ func (w *world) awaitNoUsage(namespace string) {
 
 // A grant makes only one hold, so the volumes can be saved only if their lost holds come back with their terms and keys.
 func TestLostHoldsComeBackWithTheirGrants(t *testing.T) {
-	w := startWorld(t, 3, withGrants, withoutLease)
+	w := startWorld(t, 3, withGrants, answeringThroughOutages)
 	s := newSchedulerIn(w)
 	h := s.host
 	w.run("quota", "set", "--namespace", "ml", "--bytes", "64MiB", "--snapshots", "8")
@@ -64,7 +64,7 @@ func TestLostHoldsComeBackWithTheirGrants(t *testing.T) {
 }
 
 func TestATenantGetsItsLostHoldsBack(t *testing.T) {
-	w := startWorld(t, 3, withGrants, withoutLease)
+	w := startWorld(t, 3, withGrants, answeringThroughOutages)
 	w.run("quota", "set", "--namespace", "ml", "--bytes", "1MiB", "--open-uploads", "2")
 	key := strings.Fields(w.run("api-key", "create", "ada", "--write", "ml"))
 	sdk, err := client.New(client.Config{

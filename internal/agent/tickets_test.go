@@ -19,8 +19,14 @@ import (
 // withoutLease lets a test lose the answers from an outage of any length.
 func withoutLease(c *config.Node) { c.Testing.WithoutLease = true }
 
+// answeringThroughOutages also keeps the leaders, because a new one adds no layer until it has written to the bucket.
+func answeringThroughOutages(c *config.Node) {
+	withoutLease(c)
+	c.Testing.SteadyLeaders = true
+}
+
 func startDoubting(t *testing.T) *world {
-	return startWorld(t, 3, open, withoutLease)
+	return startWorld(t, 3, open, answeringThroughOutages)
 }
 
 // startEnrolledHost returns an agent that has its ticket, since a checkpoint is shipped after that.

@@ -229,6 +229,11 @@ type Testing struct {
 	// A test can then lose ticket holders' answers from an outage of any length, with no race against the lease. It is off
 	// because deposed nodes then give stale answers. Set it only in tests. See journal/bugs/deposed-nodes-went-on-answering.md.
 	WithoutLease bool `toml:"without_lease,omitzero"`
+	// SteadyLeaders lets a leader be silent for seconds. One that stops or hands over is replaced as quickly as ever.
+	//
+	// A test can then freeze its nodes while the bucket takes no writes, when a new leader could add no layer. It is off
+	// because a hung leader then stops its shard for seconds. Set it only in tests. See journal/tests-that-failed-by-chance.md.
+	SteadyLeaders bool `toml:"steady_leaders,omitempty"`
 	// RequestLife replaces the 20 minutes for which a salvage waits for late DELETEs.
 	//
 	// A test of a salvage then takes seconds. It is off because a layer that the salvage has found could

@@ -33,7 +33,11 @@ const (
 )
 
 // silenceBounds limit how long a follower waits for a silent leader.
-type silenceBounds struct{ shortest, longest time.Duration }
+type silenceBounds struct {
+	shortest, longest time.Duration
+	// steady overrides both once a leader is known, so it delays no first election. Only tests set it.
+	steady time.Duration
+}
 
 // gaps remembers the longest recent time between two signs of life.
 type gaps struct {
@@ -135,7 +139,11 @@ func (d *detector) silence(now time.Time) (silent, timeout time.Duration) {
 	if d.hungUp {
 		return silent, 0
 	}
-	return silent, max(min(2*longestGap, d.bounds.longest), d.bounds.shortest, d.jitter.allowance())
+	timeout = max(min(2*longestGap, d.bounds.longest), d.bounds.shortest, d.jitter.allowance())
+	if d.leader != 0 {
+		timeout = max(timeout, d.bounds.steady)
+	}
+	return silent, timeout
 }
 
 // suspects reports whether the replica would grant another's pre-vote. It does so a little before

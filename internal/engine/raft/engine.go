@@ -107,7 +107,7 @@ var defaults = tuning{
 	hangAfter:       10 * time.Second,
 	stuckAfter:      time.Minute,
 
-	silence:       silenceBounds{shortestSilence, longestSilence},
+	silence:       silenceBounds{shortest: shortestSilence, longest: longestSilence},
 	quorumTimeout: quorumTimeout,
 	diskTimeout:   diskTimeout,
 	commitTimeout: commitTimeout,
@@ -186,6 +186,13 @@ func Open(opts Options) (*Engine, error) {
 		tuning.keptCheckpoints *= int(tuning.checkpointEntries / 300)
 		tuning.checkpointEntries = 300
 		tuning.checkpointBytes = 1 << 20
+	}
+	if opts.Config.Testing.SteadyLeaders {
+		tuning.silence.steady = 10 * time.Second
+		tuning.quorumTimeout = 20 * time.Second
+		tuning.diskTimeout = tuning.hangAfter
+		tuning.commitTimeout = 30 * time.Second
+		opts.Config.ShedWhenSlow = false
 	}
 	return open(opts, tuning)
 }

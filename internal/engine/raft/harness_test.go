@@ -99,7 +99,7 @@ func (n *testNode) makeCold(id ids.Shard) {
 // steadyLeaders is for tests that take an election for a failure. It keeps a busy machine's pauses
 // from causing one. A leader that stops or hands over is replaced as quickly as ever.
 func (c *testCluster) steadyLeaders() {
-	c.tuning.silence = silenceBounds{3 * time.Second, 3 * time.Second}
+	c.tuning.silence = silenceBounds{shortest: 3 * time.Second, longest: 3 * time.Second}
 	c.tuning.quorumTimeout = 6 * time.Second
 	c.tuning.diskTimeout = hungLogTimeout
 	c.tuning.commitTimeout = 30 * time.Second
