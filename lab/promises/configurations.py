@@ -78,6 +78,8 @@ CONFIGURATIONS: list[Configuration] = [
     Check("distant", "--secure --distance 20 --loads sandboxes,forks,captures"),
     Check("distantsalvages", "--distance 20 --extension salvages --loads agent,captures"),
     Check("relatives", "--extension tracked --loads branches"),
+    Check("machines", "--extension tracked --loads machines", cores=3),
+    Check("securemirror", "--secure --distance 20 --extension mirror --loads api,agent"),
     Torture("torture-1", ""),
     Torture("torture-2", "--spares 2 --system-clock"),
     Torture("torture-3", "--nodes 5 --replicas 5"),

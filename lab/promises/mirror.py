@@ -31,6 +31,7 @@ class Writer(Sandbox):
         self.agent, self.name = Agent(run, host), f"{NAMESPACE}/{token()}"
         self.life = life(self.agent)
         request = {"name": "v" + token(), "token": token(), "sandbox": self.name, "source": template}
+        request |= self.grant(self.agent, new_sandbox=self.name, source=template)
         self.volume = self.agent.call("OpenVolume", request)["volume"]
         self.files = {name: bytearray(data) for name, data in files.items()}
         self.digests: list[str] = []  # by sequence, with that of the checkpoint that is under way
@@ -81,7 +82,8 @@ class Mirror(Faults):
             self.w.spawn(name, self.run.binary, "store", "--config", self.run.path("store2.toml"))
         else:
             nodes = {"TIDEMARK_NODE": ",".join(self.run.urls)}
-            self.w.spawn(name, self.run.binary, "mirror", "--config", self.run.path("mirror.toml"), env=nodes)
+            credential = ["--credential", self.run.path("certs", "mirror.pem")] * self.run.secure
+            self.w.spawn(name, self.run.binary, "mirror", "--config", self.run.path("mirror.toml"), *credential, env=nodes)
 
     def kill_and_start(self, *names: str) -> None:
         for name in names:
