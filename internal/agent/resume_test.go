@@ -273,6 +273,26 @@ func TestPushesUnderFaultsNeverChangeAByte(t *testing.T) {
 	}
 }
 
+// A busy host pushes ahead of the run, and an idle one pushes the region.
+func TestFaultsThatGoUpwardsHaveWhatFollowsPushed(t *testing.T) {
+	w := newWorld(t, 1)
+	memory := noise(8 * mib)
+	vm := w.startHost(noFill).resumeVM("vm", w.push(files{"memory": memory, "state": noise(100)}))
+	const start, touched = 2 * mib, 20
+	w.eventually("the next chunk is in the page cache", func() bool {
+		w.check(vm.evict())
+		for i := range touched {
+			vm.touch(start + i*layer.ChunkSize)
+		}
+		time.Sleep(moment)
+		return vm.isCached(start + touched*layer.ChunkSize)
+	})
+	if vm.isCached(start-page) || vm.isCached(6*mib) {
+		t.Error("a page far from the run was pushed")
+	}
+	vm.want("the memory", memory)
+}
+
 func TestManyFaultsInARegionHaveAllOfItPushed(t *testing.T) {
 	w := newWorld(t, 1)
 	memory := noise(8 * mib)

@@ -261,17 +261,22 @@ func TestNothingIsAnsweredOnceTheHeadIsDeletedOrRolledBack(t *testing.T) {
 }
 
 func TestAShardThatCannotWriteItsHeadSoonStopsAnswering(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startLoggedShard(t)
-		s.load(100 * time.Millisecond)
-		s.headsHang.Store(true)
-		began := time.Now()
-		for _, err := s.call(); err == nil; _, err = s.call() {
-			if time.Since(began) > 2100*time.Millisecond {
-				t.Fatal("it still answers")
+	for isGone, limit := range map[bool]time.Duration{true: 2 * time.Second, false: 2*time.Second + 4*createTime} { // N1
+		synctest.Test(t, func(t *testing.T) {
+			s := startLoggedShard(t)
+			s.load(100 * time.Millisecond)
+			if isGone {
+				s.bucket.Set(bucketlog.HeadName, nil)
 			}
-		}
-	})
+			s.headsHang.Store(true)
+			began := time.Now()
+			for _, err := s.call(); err == nil; _, err = s.call() {
+				if time.Since(began) > limit {
+					t.Fatalf("it still answers after %v", limit)
+				}
+			}
+		})
+	}
 }
 
 func TestADamagedIncrementIsReportedWithThoseBeforeIt(t *testing.T) {

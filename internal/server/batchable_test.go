@@ -4,8 +4,10 @@ import (
 	"context"
 	"go/ast"
 	"go/parser"
+	"go/printer"
 	"go/token"
 	"go/types"
+	"hash/crc32"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -39,11 +41,6 @@ func TestTheRouteOfABatchableCallAddsNoStep(t *testing.T) {
 	if !unseen["Pin"] {
 		t.Fatalf("only these are batched: %v", unseen)
 	}
-	delete(unseen, "Pin")             // Its route only finds the shard of a new sandbox. A batch does the same, with forShard.
-	delete(unseen, "GetSandbox")      // Its route only finds the shard of a name. Such a call is never batched, since shardOf refuses it.
-	delete(unseen, "LookUpSource")    // Its route only shares the questions that this node asks. A batch has other nodes' questions.
-	delete(unseen, "GetName")         // Its route adds no check. It only asks the name's copies if shard 0 does not answer.
-	delete(unseen, "DeleteSnapshot")  // Its route only dates a call that it may relay. A batched call is never relayed.
 	paths, _ := filepath.Glob("*.go") // The pattern is valid.
 	for _, path := range paths {
 		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
@@ -55,7 +52,7 @@ func TestTheRouteOfABatchableCallAddsNoStep(t *testing.T) {
 			if !isFunc || f.Recv == nil {
 				continue
 			}
-			if types.ExprString(f.Recv.List[0].Type) == "calls" && onlyRoutes(f) {
+			if types.ExprString(f.Recv.List[0].Type) == "calls" && (onlyRoutes(f) || isAsReviewed(t, f)) {
 				delete(unseen, f.Name.Name)
 			}
 		}
@@ -63,6 +60,32 @@ func TestTheRouteOfABatchableCallAddsNoStep(t *testing.T) {
 	for name := range unseen {
 		t.Errorf("calls.%s does more than route, and a batched call would skip that", name)
 	}
+}
+
+// reviewedRoutes do more than route, but nothing that a batch needs. Each has a checksum of its code without
+// comments. If you change one, make sure that a batched call may skip what you add, and then put in the new checksum.
+var reviewedRoutes = map[string]uint32{
+	"Pin":            0x881f79f4, // It only finds the shard of a new sandbox. A batch does the same, with forShard.
+	"GetSandbox":     0x0f60f873, // It only finds the shard of a name. Such a call is never batched, since shardOf refuses it.
+	"LookUpSource":   0x298aea5b, // It only shares the questions that this node asks. A batch has other nodes' questions.
+	"GetName":        0x4db6a8b7, // It adds no check. It only asks the name's copies if shard 0 does not answer.
+	"DeleteSnapshot": 0x9777349c, // It only dates a call that it may relay. A batched call is never relayed.
+}
+
+func isAsReviewed(t *testing.T, f *ast.FuncDecl) bool {
+	want, isReviewed := reviewedRoutes[f.Name.Name]
+	if !isReviewed {
+		return false
+	}
+	var code strings.Builder
+	if err := printer.Fprint(&code, token.NewFileSet(), f.Body); err != nil {
+		t.Fatal(err)
+	}
+	got := crc32.ChecksumIEEE([]byte(strings.Join(strings.Fields(code.String()), "")))
+	if got != want {
+		t.Errorf("calls.%s has changed since its review, and its checksum is now %#x; see reviewedRoutes", f.Name.Name, got)
+	}
+	return true
 }
 
 func onlyRoutes(f *ast.FuncDecl) bool {

@@ -2,13 +2,16 @@ package audit
 
 import (
 	"flag"
+	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -89,13 +92,39 @@ func TestRecoveryElsewhere(t *testing.T) {
 	}
 	a := &audit{storms: *duration}
 	a.joinElsewhere(t)
+	before := a.groups()
 	a.throughDisaster(t, func(f *disaster) {
 		t.Logf("make no fault until %v, and run recover before %v", a.began.Add(*safeFor+2*time.Second), a.began.Add(*duration))
 		time.Sleep(time.Until(a.began.Add(*duration)))
 		f.await("every shard answers", func() bool { _, all := f.status().needingOperator(); return all })
+		f.expect("recovery", "somebody has made a shard begin a new group", maps.Equal(a.groups(), before), false)
 		f.noteLoss(*safeFor, nil)
 		f.inspect()
 	})
+}
+
+// groups returns each shard's group, which changes only with a cold start or a recovery.
+func (a *audit) groups() map[uint32]uint64 {
+	groups := map[uint32]uint64{}
+	noting := *a.https
+	noting.Transport = groupNoter{a.https.Transport, groups}
+	for a.ctx.Err() == nil && a.try(&noting, time.Minute, pick(a.nodes), "ListSnapshots", fields{"namespace": "unused"}, nil) != "" {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return groups
+}
+
+type groupNoter struct {
+	http.RoundTripper
+	groups map[uint32]uint64
+}
+
+func (g groupNoter) RoundTrip(req *http.Request) (*http.Response, error) {
+	resp, err := g.RoundTripper.RoundTrip(req)
+	if err == nil {
+		maps.Insert(g.groups, api.ParseGroups(strings.Join(resp.Header.Values(api.GroupHeader), ",")))
+	}
+	return resp, err
 }
 
 func underLoad(t *testing.T, secure bool, operate func(*disaster)) {

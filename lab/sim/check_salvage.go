@@ -194,6 +194,7 @@ func (c *salvageChecker) acceptAndResume() {
 		}
 		return ""
 	})
+	w.eventually(c.findBrokenHold)
 	left := c.presentNames()
 	for _, name := range c.names {
 		isLeft := slices.ContainsFunc(left, func(n schema.Name) bool { return n.Name == name.Name })
@@ -202,6 +203,19 @@ func (c *salvageChecker) acceptAndResume() {
 		}
 	}
 	w.eventually(c.removeNames)
+}
+
+// findBrokenHold requires that a hold which the oracle does not guard has ended, so that its holder is told.
+func (c *salvageChecker) findBrokenHold() (problem string) {
+	c.w.acceptAll()
+	for _, shard := range c.w.shards {
+		for _, hold := range allHolds(shard.ledger.view(shard.id)) {
+			if slices.Contains(c.broken, hold.ID.String()) {
+				return fmt.Sprintf("no progress: hold %v lacks a layer or its seal, and has not been given up", hold.ID)
+			}
+		}
+	}
+	return ""
 }
 
 // removeNames spares the new oracle the names that it has never seen set.

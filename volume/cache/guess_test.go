@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,6 +56,56 @@ func TestAStrainedHostStopsGuessesThatGoUnused(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A VM that has missed nothing yet has earned no guess, so this bounds what busy cores alone allow.
+func TestBusyCoresAllowNoGuessesThatNoMissHasEarned(t *testing.T) {
+	const size = 48 * mib
+	s, dir := newStore(t, size, 1), t.TempDir()
+	s.before = delayed
+	synctest.Test(t, func(t *testing.T) {
+		c := newCache(t, dir, Options{IsBusy: always})
+		chain, err := c.OpenChain(t.Context(), s)
+		check(t, err)
+		s.fetched.Store(0)
+		for at := int64(0); at < size; at += mib {
+			chain.Guess(t.Context(), "disk", layer.Extent{Offset: at, Length: mib})
+		}
+		c.waitUntilIdle()
+		if fetched := s.fetched.Load(); fetched > maxCredit {
+			t.Errorf("guesses alone fetched %d KiB", fetched>>10)
+		}
+	})
+}
+
+func TestRelativesFetchAChunkOnce(t *testing.T) {
+	const size = 4 * mib
+	s, dir := newStore(t, size, 1), t.TempDir()
+	s.before = delayed
+	synctest.Test(t, func(t *testing.T) {
+		c := newCache(t, dir, Options{NoHedging: true})
+		var relatives []*Chain
+		for range 8 {
+			chain, err := c.OpenChain(t.Context(), s)
+			check(t, err)
+			relatives = append(relatives, chain)
+		}
+		s.fetched.Store(0)
+		var running sync.WaitGroup
+		for _, chain := range relatives {
+			time.Sleep(roundTrip / 3)
+			running.Go(func() {
+				if err := s.read(t, chain.File(t.Context(), "disk"), 0, size); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		running.Wait()
+		c.waitUntilIdle()
+		if s.fetched.Load() != size {
+			t.Errorf("eight relatives fetched %d bytes", s.fetched.Load())
+		}
+	})
 }
 
 func TestBusyCoresCostARandomReaderOfMostChunksFewRequests(t *testing.T) {
