@@ -689,3 +689,23 @@ A model that wrote none of them read these up to d8063ede. Its verdicts are **mo
 By reading, increments had spoilt that in two ways. The copy could list the original's later ones, and then gave up with no write. Or its end mark met one, and that write was not counted. The run's logs were not kept, so neither is shown.
 The stale view now hides increments too, and feigns success for end marks. The assertions are unchanged.
 A first version counted a refused end mark as a try. A reader (a model) found that weaker, since the head's condition then went untested, and proposed the feigned success.
+
+A further model, which wrote none of this, has read 35121ff1. Its verdict is **model-labelled: as strict** as before increments.
+
+- The test counts the distinct heads that the copy tries to write, as it did at first, and no end mark.
+- A feigned end mark removes one of the copy's obstacles and adds none. So only the head's real condition stops it, and any DELETE of the copy is still a violation.
+- The feigned success would also cover an increment of the copy's. But that needs a head of the copy's own epoch (N1), so the condition would have failed to hold already.
+- Two of its three runs show a stale view. In the third the copy meets real increments and real end marks, and may give up with no write of a head. `TestACopyRunsBesideTheOriginal` fixes its seed, and so is never that run.
+- One way to fail by chance was left: the fault ended 4 s after any one shard had given up, whether or not the other had tried. It now waits up to 20 s for all of them. That was found by reading.
+
+## Seven tests that had become weaker
+
+| Test | Now |
+|---|---|
+| Busy cores in `TestAStrainedHostStopsGuessesThatGoUnused` | **It stays as it is,** since its old bound was the rule that lost. `TestBusyCoresAllowNoGuessesThatNoMissHasEarned` adds the part of that bound which is still promised. |
+| `TestTheRouteOfABatchableCallAddsNoStep` | Each of the five exempt routes has a checksum of its code, so a change to any fails until somebody has looked. |
+| The successor of `TestRelativesDecodeAChunkOnce` | `TestRelativesFetchAChunkOnce` counts the bytes that eight relatives fetch. |
+| `TestManyFaultsInARegionHaveAllOfItPushed` | `TestFaultsThatGoUpwardsHaveWhatFollowsPushed` covers the other direction, with what both a busy and an idle host must do. |
+| `TestAShardThatCannotWriteItsHeadSoonStopsAnswering` | It has the case of a head that is gone as well, with its old 2 s. |
+| The salvage checker's excuse for a hold on a link | The excuse stays, since no link can pin an open layer (I3). But a hold that it excuses must now have ended once the loss is accepted. |
+| `TestRecoveryElsewhere` | It fails unless some shard has begun a new group. A restart of a majority would pass that too. |

@@ -115,3 +115,19 @@ Running each test alone, up to 200 times in one process, found more than running
 
 **`TestKeepLastReclaimsTheFormerChainOfASandbox` is unchanged, and its failure is not explained.** It failed in five runs while seven copies of `lab/bench` shared the six cores, and passed in three under less load.
 Each failed run missed thousands of requests, had no violation, and left some garbage unreclaimed. A publish that timed out may have kept a layer that the benchmark took for garbage, but that is only a guess.
+
+## A freeze that caused an election
+
+`TestAHolderWithATicketGetsItsLostGrantsBack` once waited for ever in `AddLayers`, and its nodes had stood still for 0.3 to 0.5 s. The first guess was an overloaded machine. That was wrong: the test itself freezes
+all nodes for that long, to copy their disks, and does so while the store refuses their heads. A follower that wakes first may stand. The new leader has no block of IDs, and rightly adds no layer until it can write (I14).
+
+With the nodes also stopped at random for 0.3 to 0.9 s, on a busy machine, it hung in that line in 3 runs of 6.
+
+| Option | |
+|---|---|
+| Copy the disks before the store refuses | The head may then move on, so that the disks are too old, which is another test. |
+| Begin again after an election | It would hide an election that has another cause, and a later stall still hangs the test. |
+| **Let leaders be silent for 10 s** | `steady_leaders`, in `[testing]`. A first election, a handover and a killed leader's replacement are as quick as ever. |
+
+It then passed 6 runs of 6 under the same stops. All tests that lose answers through `startDoubting` or `loseDisks` have the setting, and three more that call in such an outage.
+The fleets of `internal/agent` and the floods do not, since elections are part of what they test.

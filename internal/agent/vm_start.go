@@ -148,8 +148,10 @@ func (s *starter) command(v *volume.Volume, m *machine.Machine, force bool) ([]s
 // bringUp waits until a new VMM runs its VM. If it never will, it is killed, and the call may be repeated.
 func (s *starter) bringUp(ctx context.Context, v *volume.Volume, m *machine.Machine, started vm.Started) error {
 	defer waits.Begin("a VM to start").End()
-	whileAlive, cancel := context.WithCancel(ctx)
+	// A dial would see the deadline pass before ctx does, and its failure would be taken for the VMM's.
+	whileAlive, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
 	go func() {
 		_ = machine.AwaitExit(whileAlive, started.Process) // it fails only once bringUp has ended
 		cancel()

@@ -1,7 +1,10 @@
 package agent_test
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -270,4 +273,23 @@ func TestAFirecrackerThatTheAgentStartsWritesOnlyItsOwnPlaces(t *testing.T) {
 	if _, err := h.tryStart("vm", "script"); err == nil || !strings.Contains(err.Error(), `"yes,yes,yes,no,no,no,"`) {
 		t.Errorf("the script gave %v", err)
 	}
+}
+
+func TestACallerThatKeepsGivingUpOnAStartKillsNoVMM(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--machines", w.listMachines()).endVMs()
+	h.create("vm", smallVM)
+	// Unlike the SDK, this client passes each deadline on, and repeats nothing.
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", h.Socket())
+	}
+	bare := api.NewAgentServiceClient(&http.Client{Transport: &http.Transport{DialContext: dial}}, "http://agent")
+	for range 200 {
+		_, err := bare.StartVm(w.within(3*time.Millisecond), &api.StartVmRequest{Name: "vm", Machine: "counter"})
+		if err != nil && strings.Contains(err.Error(), "has exited") {
+			t.Fatal(err)
+		}
+	}
+	h.wantStart("vm", false)
+	h.wantAnswer("vm", "", "#", "1")
 }

@@ -27,7 +27,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | 19 | 15 | 4 |
 | Hang | 95 | 88 | 7 |
 | Leak | 33 | 25 | 8 |
-| Slight | 70 | 65 | 5 |
+| Slight | 72 | 67 | 5 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
@@ -38,6 +38,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A late try of a refused fence takes effect after a change of leader, or beside another that comes 20 s apart. | Fixed | `TestARefusedFenceStaysRefusedAfterAFailover` in `internal/hosts` | After a refusal, a fence needs a token. | [Journal](../../journal/bugs/a-refused-fence-took-effect-later.md) |
 | Lost data | A report of damage holds up no save after a change of leader, while its shard is silent, or just after a false report of that layer. | Fixed, but for [a silent shard](../losses-that-no-design-ends.md) | `TestAReportOfDamageOutlivesItsLeader` in `test`; `TestNoSaveIsConfirmedAfterATrueReportThatFollowsAFalseOne` in `internal/collector` | A report may wait for a reading. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | A snapshot was confirmed on a damaged layer in the seconds after a reader had reported it. | Fixed | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` and `TestASaveOnAnotherShardWaitsForTheVerdictOnAReport` in `test`; `TestAHangingSuspectHoldsUpOnlyItsOwnSaves` in `internal/collector` | Saves on a reported layer wait until a node has read it whole. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
+| Slight | A `StartVm` whose deadline passed could kill its healthy VMM, so that its repeat failed. | Fixed | `TestACallerThatKeepsGivingUpOnAStartKillsNoVMM` in `internal/agent` | None. | [Journal](../../journal/bugs/a-deadline-spoilt-a-start-or-a-question.md) |
+| Slight | An `AskVm` whose deadline passed could count as asked though it was never sent. | Fixed | `TestAQuestionWhoseCallerLeftBeforeItWasSentIsSentByItsRepeat` in `internal/agent/machine` | None. | [Journal](../../journal/bugs/a-deadline-spoilt-a-start-or-a-question.md) |
 | Slight | While a role's keys are not replaced, new URLs last for minutes, and `status` is well. | Open | `TestKeysThatAreReplacedLateAreReported` in `internal/store/s3` |  | [Journal](../../journal/bugs/keys-that-are-replaced-late.md) |
 | Slight | A checkpoint that was once named, and was just undeleted, outlives its sandbox's purge by up to an hour. | Fixed | `TestAnEarlierUndeletionSparesNoCheckpointOfAPurgedSandbox` in `internal/catalog/sandbox` | None. | [Journal](../../journal/bugs/an-undeleted-checkpoint-outlives-a-purge.md) |
 | Slight | A call that gave up could lose the cause of its failures, so that `prune` waited 80 s longer. | Fixed | `TestATryThatMeetsTheDeadlineHidesNoEarlierCause` in `client/route` | None. | [Journal](../../journal/bugs/a-deadline-hid-why-a-call-had-failed.md) |

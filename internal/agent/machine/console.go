@@ -210,8 +210,8 @@ func (c *Console) ask(ctx context.Context, input *os.File, id, question string) 
 		if err := remember(path, asked, id); err != nil {
 			return "", err
 		}
-		if err := send(input, id, question); err != nil {
-			return "", err
+		if isSent, err := send(input, id, question); !isSent { // The guest cannot act on it, so a repeat may send it.
+			return "", errors.Join(err, dirs.WriteFile(path, text))
 		}
 		pingAfter = firstPingAfter
 	}
@@ -260,7 +260,7 @@ func (c *Console) await(ctx context.Context, input *os.File, id string, pingAfte
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-timer.C:
-			if err := send(input, ping, ""); err != nil {
+			if _, err := send(input, ping, ""); err != nil {
 				return nil, err
 			}
 			pingAfter = min(max(2*pingAfter, firstPingAfter), longestPingPause)
@@ -279,11 +279,12 @@ func (c *Console) look(id string) (answer *string, pong string, heard <-chan str
 }
 
 // send begins with a line break, since a guest may have been saved or left in the middle of a line. Half a line is no JSON.
-func send(input *os.File, id, question string) error {
+// A line that lacks only its own break counts as sent, because the next one ends it.
+func send(input *os.File, id, question string) (isSent bool, _ error) {
 	line, _ := json.Marshal(message{ID: id, Ask: &question}) // it has only strings
-	_, err := input.Write(slices.Concat([]byte("\n"), line, []byte("\n")))
+	written, err := input.Write(slices.Concat([]byte("\n"), line, []byte("\n")))
 	if errors.Is(err, unix.EPIPE) {
-		return ErrExited
+		err = ErrExited
 	}
-	return err
+	return written > len(line), err
 }

@@ -106,3 +106,16 @@ func TestAConsoleGivesNoQuestionAnothersAnswer(t *testing.T) {
 		t.Errorf("the last words are %.100q", printed)
 	}
 }
+
+func TestAQuestionWhoseCallerLeftBeforeItWasSentIsSentByItsRepeat(t *testing.T) {
+	p, _ := startScript(t, `sed -u 's/"ask"/"answer"/'`, nil)
+	console := p.Console(1)
+	for patience := time.Duration(0); patience < 2*time.Millisecond; patience += 5 * time.Microsecond {
+		impatient, cancel := context.WithTimeout(t.Context(), patience)
+		_, _ = console.Ask(impatient, "token", patience.String())
+		cancel()
+		if answer, err := console.Ask(t.Context(), "token", patience.String()); err != nil || answer != patience.String() {
+			t.Fatalf("after %v, the repeat got %q, %v", patience, answer, err)
+		}
+	}
+}

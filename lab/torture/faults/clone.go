@@ -194,9 +194,18 @@ func startCopy(ns *namespace, n *process) (stop func(), err error) {
 func (f *fault) misuse(client *http.Client, url string, writes *recordWrites) {
 	ctx, cancel := context.WithTimeout(f.ctx, f.Timeout)
 	defer cancel()
+	var firstStall time.Time
 	gaveUp := func() bool {
 		status, _ := raft.StatusOf(ctx, client, url) // a copy that is not up yet has no stalled shards
-		return slices.ContainsFunc(status.Stalled, func(s cluster.Stall) bool { return len(s.Absent) == 0 })
+		stuck := slices.DeleteFunc(status.Stalled, func(s cluster.Stall) bool { return len(s.Absent) > 0 })
+		if len(stuck) == 0 {
+			return false
+		}
+		if firstStall.IsZero() {
+			firstStall = time.Now()
+		}
+		// On a busy machine, one shard may give up long before another has tried.
+		return len(stuck) >= f.users.Shards() || time.Since(firstStall) > 10*RecordEvery
 	}
 	repository := api.NewRepositoryServiceClient(client, url)
 	answered := 0
