@@ -72,6 +72,8 @@ type Collector struct {
 	Sizes   Sizes
 	Log     *slog.Logger
 
+	// Buckets is how many the layers are spread over. It may be 0 for one.
+	Buckets int
 	// AllClears must have ended before a finding is recorded. It may be nil.
 	AllClears *allclear.Issuer
 	// Trouble returns the engine's reason to stop deleting, if it has one.

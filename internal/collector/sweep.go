@@ -19,6 +19,14 @@ import (
 // deleteTimeout bounds how long a sweeper waits for the store's reply to a batch.
 const deleteTimeout = 15 * time.Second
 
+// A batch takes a request for each bucket that it touches. Unless more is waiting, the next one lets work gather for
+// gatherPerRequest for each but the first, up to longestGather. A lone chain is then as quick as the store, and a
+// busy shard with many buckets does not send a request for each layer. See journal/retention-on-each-shard.md.
+const gatherPerRequest, longestGather = 10 * time.Millisecond, 200 * time.Millisecond
+
+// mostPagesInABatch bounds how much of the delete queue one batch is filled from.
+const mostPagesInABatch = 4
+
 // sweep takes layers from proposed to deleted. One task condemns them, several
 // tasks called sweepers delete them, and one more retries the deletions that have failed.
 //
@@ -33,6 +41,7 @@ type sweep struct {
 	mu      sync.Mutex
 	taken   uint64           // the last place in the delete queue that a sweeper has taken
 	deleted []catalog.Doomed // layers whose parents may be waiting for a sweeper
+	gathers time.Duration    // no sweeper takes a batch before this time
 
 	again schema.Span // the part of the delete queue that deleteAgain has yet to visit in this pass
 	aged  uint64      // the value of taken when that pass began
@@ -67,6 +76,9 @@ func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	if s.mustWait() {
 		return pollInterval, nil
+	}
+	if wait := s.leftToGather(); wait > 0 {
+		return wait, nil
 	}
 	ctx = s.Store.Backdate(ctx, s.Shard)
 	view := s.Arbiter.Committed()
@@ -104,9 +116,18 @@ func (s *sweep) proofs(view catalog.Committed) catalog.Proofs {
 // mustWait reports whether another batch would only queue for the store's budget, and use up its time there.
 func (s *sweep) mustWait() bool { return s.DeletionWaits != nil && s.DeletionWaits() }
 
-// take returns the parents of the layers that have just been deleted or, if there are none, the
-// next entries of the queue. So a deep chain is deleted in small batches that follow each other
-// quickly.
+// leftToGather returns how long the next batch should wait for more layers.
+func (s *sweep) leftToGather() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.deleted) >= s.Sizes.Batch {
+		return 0
+	}
+	return s.gathers - s.Clock.Monotonic()
+}
+
+// take returns the parents of the layers that have just been deleted, and fills the batch with the next
+// entries of the queue. So a deep chain is deleted in batches that follow each other quickly.
 func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPage) {
 	proofs := s.proofs(view)
 	s.mu.Lock()
@@ -115,15 +136,26 @@ func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPa
 	s.deleted = s.deleted[len(children):]
 	doomed := view.DoomedParents(proofs, children)
 	var page catalog.DoomedPage
-	if len(doomed) == 0 {
-		page = view.Doomed(proofs, schema.From(s.taken), s.Sizes.Batch)
+	// Most entries of a deep chain wait for their children, so one page may add few.
+	for range mostPagesInABatch {
+		if len(doomed) == s.Sizes.Batch {
+			break
+		}
+		page = view.Doomed(proofs, schema.From(s.taken), s.Sizes.Batch-len(doomed))
 		s.taken = max(s.taken, page.Last)
 		if page.Next != 0 {
 			// Skip ahead, or each read would again pass over all the entries that earlier epochs
 			// have deleted.
 			s.taken = page.Next - 1
 		}
-		doomed = page.Doomed
+		doomed = append(doomed, page.Doomed...)
+		if page.Last == 0 || page.Next != 0 {
+			break
+		}
+	}
+	queueHasMore := len(doomed) == s.Sizes.Batch || page.Last != 0 && page.Next == 0
+	if len(doomed) > 0 && len(s.deleted) == 0 && !queueHasMore {
+		s.gathers = s.Clock.Monotonic() + min(time.Duration(s.bucketsOf(doomed)-1)*gatherPerRequest, longestGather)
 	}
 	if len(doomed) > 0 || len(s.deleted) > 0 {
 		s.condemned.Notify() // There may be work for another sweeper.
@@ -131,6 +163,14 @@ func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPa
 	// Siblings name the same parent, and a batch that repeats a key can crash Ceph's gateway.
 	slices.SortFunc(doomed, func(a, b catalog.Doomed) int { return cmp.Compare(a.Place(), b.Place()) })
 	return slices.CompactFunc(doomed, func(a, b catalog.Doomed) bool { return a.Place() == b.Place() }), page
+}
+
+func (s *sweep) bucketsOf(doomed []catalog.Doomed) int {
+	touched := map[int]bool{}
+	for _, d := range doomed {
+		touched[d.Layer().Bucket(max(s.Buckets, 1))] = true
+	}
+	return len(touched)
 }
 
 // deleteAgain retries the entries that are still in the queue a while after a sweeper took them. So

@@ -100,7 +100,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		Loop: loop, Owner: owner,
 		Collector: &collector.Collector{
 			Shard: id, Arbiter: loop, Store: n.layers, Owner: thrifty, Peers: n.router.Peers(), Clock: &n.clock,
-			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log, SideBySide: task.SideBySide,
+			Config: n.config.Collector, Sizes: collector.DefaultSizes, Buckets: len(n.config.Stores), Log: log, SideBySide: task.SideBySide,
 			Trouble: func() error { return n.engine.Trouble(id) }, DeletionWaits: n.layers.DeletionWaits, StoreIsFull: n.layers.IsFull,
 		},
 	}
