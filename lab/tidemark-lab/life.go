@@ -54,7 +54,7 @@ func caseCommand(c life.Case) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.loads, "load", nil, "add or replace a load, as `NAME=RATE,RATE...`, with a rate for each step: life, start (a life that forks and opens in one call), fork, checkpoint, name, hot or pin")
-	flags.StringArrayVar(&f.events, "at", nil, "add an event, as `TIME:VERB=N`: kill, start, freeze-store, thaw-store, storm or purge")
+	flags.StringArrayVar(&f.events, "at", nil, "add an event, as `TIME:VERB=N`: kill, start, freeze-store, thaw-store, freeze-leader, crowd-leader, storm or purge")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply the case's rates, sandboxes and storms by this")
 	flags.DurationVar(&f.Step, "step", f.Step, "how long each step lasts")
 	flags.IntVar(&f.Steps, "steps", f.Steps, "how many steps (default one for each rate)")

@@ -78,6 +78,16 @@ var Cases = []Case{
 		Events: []Event{{12 * time.Second, "kill", 1}, {36 * time.Second, "start", 1}},
 	},
 	{
+		Name: "frozen", About: "Freeze a leader for good, in a cluster so large that most calls are relayed",
+		Nodes: 12, Hosts: 1000, Step: 2 * time.Second, Steps: 10, Patience: 5 * time.Second, Loads: rates{"life": {100}, "pin": {2000}},
+		Events: []Event{{10 * time.Second, "freeze-leader", 1}},
+	},
+	{
+		Name: "crowded", About: "Take half of a busy leader's cores; give each node cores of its own",
+		Nodes: 4, Shards: 2, Hosts: 1000, Step: 3 * time.Second, Steps: 10, Patience: 5 * time.Second, Loads: rates{"life": {300}, "pin": {6000}},
+		Events: []Event{{9 * time.Second, "crowd-leader", 1}},
+	},
+	{
 		Name: "zone", About: "Kill a zone of two nodes in six",
 		Nodes: 6, Shards: 12, Zones: true, Step: 3 * time.Second, Steps: 12, Loads: rates{"life": {400}, "pin": {200}},
 		Events: []Event{{12 * time.Second, "kill", 1}, {12 * time.Second, "kill", 4}},

@@ -17,16 +17,18 @@ import (
 type Event struct {
 	At   time.Duration
 	Verb string
-	N    int // the number of a node or a store, from 1; the lives of a storm; or how many deletions a purge sends at once
+	N    int // the number of a node, a store or a shard, from 1; the lives of a storm; or how many deletions a purge sends at once
 }
 
 var verbs = map[string]func(r *run, ctx context.Context, n int) error{
-	"kill":         func(r *run, _ context.Context, n int) error { r.cluster.Nodes()[n-1].Kill(); return nil },
-	"start":        func(r *run, _ context.Context, n int) error { return r.cluster.Nodes()[n-1].Start() },
-	"freeze-store": func(r *run, _ context.Context, n int) error { r.cluster.Stores()[n-1].Freeze(); return nil },
-	"thaw-store":   func(r *run, _ context.Context, n int) error { r.cluster.Stores()[n-1].Thaw(); return nil },
-	"storm":        (*run).storm,
-	"purge":        (*run).purge,
+	"kill":          func(r *run, _ context.Context, n int) error { r.cluster.Nodes()[n-1].Kill(); return nil },
+	"start":         func(r *run, _ context.Context, n int) error { return r.cluster.Nodes()[n-1].Start() },
+	"freeze-store":  func(r *run, _ context.Context, n int) error { r.cluster.Stores()[n-1].Freeze(); return nil },
+	"thaw-store":    func(r *run, _ context.Context, n int) error { r.cluster.Stores()[n-1].Thaw(); return nil },
+	"freeze-leader": (*run).freezeLeader,
+	"crowd-leader":  (*run).crowdLeader,
+	"storm":         (*run).storm,
+	"purge":         (*run).purge,
 }
 
 // ParseEvent reads an event like "12s:kill=1".
@@ -50,6 +52,8 @@ func (e Event) validate(c Case) error {
 		most = c.Nodes
 	case "freeze-store", "thaw-store":
 		most = 1
+	case "freeze-leader", "crowd-leader":
+		most = c.Shards - 1
 	}
 	switch {
 	case verbs[e.Verb] == nil:

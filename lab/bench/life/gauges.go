@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/lab/bench/memstore"
+	"github.com/tidemark/tidemark/lab/bench/meter"
 )
 
 // These are S3's prices in dollars. A listing costs as much as a write.
@@ -64,6 +65,7 @@ type reading struct {
 	at            time.Time
 	load, store   time.Duration   // of CPU
 	nodes         []time.Duration // likewise
+	refused       []float64       // by each node; negative if it has not said
 	requests      map[string]int64
 	stolen, all   float64  // the machine's seconds of CPU
 	commits, term []uint64 // of each shard; 0 if no node has said
@@ -100,7 +102,9 @@ func (r *run) read(ctx context.Context) reading {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	asking.Go(func() { now.requests = r.storeRequests(ctx) })
-	for _, node := range r.cluster.Nodes() {
+	now.refused = make([]float64, r.Nodes)
+	for i, node := range r.cluster.Nodes() {
+		asking.Go(func() { now.refused[i] = meter.Refused(ctx, r.asNode, node.URL) })
 		asking.Go(func() {
 			status, _ := raft.StatusOf(ctx, r.asNode, node.URL) // A silent node adds nothing.
 			mu.Lock()
@@ -143,6 +147,9 @@ func (r *run) describe(ctx context.Context, step int, before, after reading) Ste
 	}
 	for i, node := range r.cluster.Nodes() {
 		s.Nodes = append(s.Nodes, describeNode(node, cores(before.nodes[i], after.nodes[i])))
+		if before.refused[i] >= 0 {
+			s.Refused += max(0, after.refused[i]-before.refused[i]) / seconds
+		}
 	}
 	s.Store = describeStore(before.requests, after.requests, seconds)
 	if !r.isIdle() {

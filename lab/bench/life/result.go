@@ -37,8 +37,10 @@ type Step struct {
 	StoreCores float64    `json:"store_cores"`
 	Stolen     float64    `json:"stolen_share"`
 	Commits    float64    `json:"commits_per_s"`
-	Elections  uint64     `json:"elections"`
-	Store      *StoreLoad `json:"store,omitempty"`
+	// Refused counts the tries that nodes have answered with overloaded or unavailable. A relayed one counts twice.
+	Refused   float64    `json:"refused_per_s"`
+	Elections uint64     `json:"elections"`
+	Store     *StoreLoad `json:"store,omitempty"`
 }
 
 // Calls describes one sort of call. The times are of those that were served.
@@ -73,17 +75,15 @@ func (s Step) print(w io.Writer) {
 	}
 	fmt.Fprintf(w, " (%d unfinished)\n", s.Unfinished)
 	var cores []float64
-	var sum float64
 	var largest NodeLoad
 	for _, n := range s.Nodes {
 		cores = append(cores, n.Cores)
-		sum += n.Cores
 		largest.MiB = max(largest.MiB, n.MiB)
 		largest.Descriptors = max(largest.Descriptors, n.Descriptors)
 	}
 	slices.Sort(cores)
 	fmt.Fprintf(w, "  cores: nodes %.2f (median %.3f, most %.3f), load %.1f, store %.1f, %.0f%% stolen\n",
-		sum, cores[len(cores)/2], slices.Max(cores), s.LoadCores, s.StoreCores, 100*s.Stolen)
+		s.cores(), cores[len(cores)/2], slices.Max(cores), s.LoadCores, s.StoreCores, 100*s.Stolen)
 	fmt.Fprintf(w, "  %.0f commits/s, %d elections; a node has up to %d MiB and %d descriptors", s.Commits, s.Elections, largest.MiB, largest.Descriptors)
 	if s.Snapshots != nil {
 		fmt.Fprintf(w, "; %d snapshots and sandboxes", *s.Snapshots)
@@ -117,8 +117,50 @@ func (r *Result) Print(w io.Writer) {
 	for _, sort := range slices.Sorted(maps.Keys(r.Examples)) {
 		fmt.Fprintf(w, "  an example of %s: %s\n", sort, r.Examples[sort])
 	}
+	r.printSteps(w)
 	for _, violation := range r.FirstViolations {
 		fmt.Fprintln(w, "VIOLATION:", violation)
 	}
 	fmt.Fprintf(w, "%d sandboxes were read back; %d violations\n", r.ReadBack, r.Violations)
+}
+
+// printSteps writes a table with a column for each step, which shows at a glance how long a trouble has lasted.
+func (r *Result) printSteps(w io.Writer) {
+	row := func(name string, value func(Step) float64) {
+		fmt.Fprintf(w, "| %-16s", name)
+		for _, s := range r.Steps {
+			fmt.Fprintf(w, " %5.0f", value(s))
+		}
+		fmt.Fprintln(w)
+	}
+	row("until, s", func(s Step) float64 { return s.To })
+	for _, what := range slices.Sorted(maps.Keys(r.Calls)) {
+		if loads[what] != nil && (what != "checkpoint" && what != "fork" || r.Calls["life"].Served == 0) {
+			row(what+"/s", func(s Step) float64 { return s.Calls[what].PerSecond })
+			row(what+" p99", func(s Step) float64 { return s.Calls[what].P99 })
+		}
+	}
+	row("failed", func(s Step) float64 { return float64(s.failures()) })
+	row("refused/s", func(s Step) float64 { return s.Refused })
+	row("nodes' CPU, %", func(s Step) float64 { return 100 * s.cores() })
+	row("elections", func(s Step) float64 { return float64(s.Elections) })
+}
+
+// failures counts the calls that failed. A life that one of them has ended does not count again.
+func (s Step) failures() (sum int64) {
+	for _, c := range s.Calls {
+		for reason, n := range c.Failed {
+			if reason != errUnfinished.Error() {
+				sum += n
+			}
+		}
+	}
+	return sum
+}
+
+func (s Step) cores() (sum float64) {
+	for _, n := range s.Nodes {
+		sum += n.Cores
+	}
+	return sum
 }

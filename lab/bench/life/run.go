@@ -155,7 +155,9 @@ func (r *run) perform(ctx context.Context) (_ *Result, err error) {
 	if err != nil || r.isIdle() {
 		return result, err
 	}
-	r.cluster.Stores()[0].Thaw()
+	for _, p := range r.cluster.Processes() {
+		p.Thaw()
+	}
 	if err := r.audit(ctx); err != nil {
 		return result, fmt.Errorf("the audit could not finish: %w", err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/prometheus/procfs/blockdevice"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/lab/bench/memstore"
 )
 
@@ -73,15 +74,36 @@ func Process(pid int) Source {
 // Node reads how many calls of each method a node has answered, and how long they took there.
 func Node(with *http.Client, url string) Source {
 	return func(ctx context.Context, t Totals) {
-		get(ctx, with, url+"/metrics", func(body io.Reader) {
-			families := expfmt.NewDecoder(body, expfmt.NewFormat(expfmt.TypeTextPlain))
-			for family := new(dto.MetricFamily); families.Decode(family) == nil; family = new(dto.MetricFamily) {
-				if family.GetName() == "tidemark_call_seconds" {
-					addCalls(t, family.Metric)
-				}
-			}
-		})
+		addCalls(t, callMetrics(ctx, with, url))
 	}
+}
+
+func callMetrics(ctx context.Context, with *http.Client, url string) (metrics []*dto.Metric) {
+	get(ctx, with, url+"/metrics", func(body io.Reader) {
+		families := expfmt.NewDecoder(body, expfmt.NewFormat(expfmt.TypeTextPlain))
+		for family := new(dto.MetricFamily); families.Decode(family) == nil; family = new(dto.MetricFamily) {
+			if family.GetName() == "tidemark_call_seconds" {
+				metrics = family.Metric
+			}
+		}
+	})
+	return metrics
+}
+
+// Refused returns how many tries a node has told to come again, or -1 if it does not say.
+func Refused(ctx context.Context, with *http.Client, url string) (sum float64) {
+	metrics := callMetrics(ctx, with, url)
+	if metrics == nil {
+		return -1
+	}
+	for _, m := range metrics {
+		for _, label := range m.Label {
+			if label.GetName() == "reason" && api.Reason(label.GetValue()).Retryable() {
+				sum += float64(m.Histogram.GetSampleCount())
+			}
+		}
+	}
+	return sum
 }
 
 func addCalls(t Totals, metrics []*dto.Metric) {
