@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
 const slowCall = 30 * time.Millisecond
@@ -98,7 +100,7 @@ func TestASilentNodeIsLeftSoonerAsARelayThanAsALeader(t *testing.T) {
 	for leader, want := range map[*node]error{silent: nil, r.nodes[59]: errFrozen} {
 		var cut error
 		r.leaders = map[int]*node{0: leader}
-		r.waiting.Init().PushBack(&attempt{node: silent, leader: leader, started: began, timeout: firstTimeout, cancel: func(err error) { cut = err }})
+		r.waiting.Init().PushBack(&attempt{client: new(mux.Client), node: silent, leader: leader, started: began, timeout: firstTimeout, cancel: func(err error) { cut = err }})
 		r.inspect(now)
 		if cut != want {
 			t.Errorf("an attempt was cut short by %v, want %v", cut, want)
@@ -137,7 +139,7 @@ func TestAHostProbesOnlyForALateCallOnANodeThatServesNoOther(t *testing.T) {
 		n := r.nodes[0]
 		n.probing = true // so that no probe is really sent
 		n.served = now.Add(-c.sinceServed)
-		r.waiting.PushBack(&attempt{node: n, started: now.Add(-waited), patience: patience(c.patience), timeout: firstTimeout, cancel: func(error) {}})
+		r.waiting.PushBack(&attempt{client: new(mux.Client), node: n, started: now.Add(-waited), patience: patience(c.patience), timeout: firstTimeout, cancel: func(error) {}})
 		if stalled, _ := r.inspect(now); (stalled != nil) != c.wantProbe {
 			t.Errorf("if %s, it counts as stalled: %v", name, stalled != nil)
 		}
@@ -183,7 +185,7 @@ func TestASlowCallIsRestartedOnlyIfItMayBeLost(t *testing.T) {
 	for _, leader := range r.nodes[:2] {
 		for _, multiplexed := range []bool{false, true} {
 			var cut error
-			a := &attempt{node: n, leader: leader, started: now.Add(-2 * firstTimeout), patience: firstPatience(mostCalls), timeout: firstTimeout}
+			a := &attempt{client: new(mux.Client), node: n, leader: leader, started: now.Add(-2 * firstTimeout), patience: firstPatience(mostCalls), timeout: firstTimeout}
 			a.cancel = func(err error) { cut = err }
 			a.multiplexed.Store(multiplexed)
 			r.leaders = map[int]*node{0: leader}
@@ -203,7 +205,7 @@ func TestTheFirstAnswerAfterAStallCutsNoOtherAttempt(t *testing.T) {
 	slower.probing = true
 	slower.probed = began.Add(leastPatience)
 	var cut error
-	r.waiting.PushBack(&attempt{node: slower, started: began, timeout: firstTimeout, cancel: func(err error) { cut = err }})
+	r.waiting.PushBack(&attempt{client: new(mux.Client), node: slower, started: began, timeout: firstTimeout, cancel: func(err error) { cut = err }})
 
 	now := began.Add(2 * frozenAfter)
 	r.hear(r.nodes[1], slower.probed, now)
@@ -233,7 +235,7 @@ func TestANodeThatNoPingWatchesIsProbedWithoutCredit(t *testing.T) {
 		"it has just answered":   {now.Add(-time.Second), false, false},
 		"pings watch it":         {time.Time{}, true, false},
 	} {
-		a := &attempt{node: &node{heard: c.heard}, started: now.Add(-firstTimeout)}
+		a := &attempt{client: new(mux.Client), node: &node{heard: c.heard}, started: now.Add(-firstTimeout)}
 		a.multiplexed.Store(c.multiplexed)
 		if got := r.mayProbe(a, now); got != c.want {
 			t.Errorf("if %s, it may be probed: %v", name, got)

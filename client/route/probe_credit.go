@@ -13,7 +13,7 @@ const (
 )
 
 // A probeCredit bounds the probes that find nothing wrong. In a cluster that is merely slow, each new try is late
-// again, so a fleet would never stop asking. Without credit, a frozen node is noticed by its connection's pings. Its zero value is full.
+// again, so a fleet would never stop asking. Without credit, a node is probed only once it has ignored a ping. Its zero value is full.
 type probeCredit struct {
 	spent  float64
 	earned time.Time
@@ -24,6 +24,9 @@ func (c *probeCredit) isLeft(now time.Time) bool {
 	c.earned = now
 	return c.spent+1 <= mostFalseAlarms
 }
+
+// mayBorrow reports whether there is credit for a probe whose reason is better than a late call.
+func (c *probeCredit) mayBorrow() bool { return c.spent+1 <= mostProbeDebt }
 
 func (c *probeCredit) earn(probes float64) { c.spent = max(0, c.spent-probes) }
 

@@ -82,7 +82,7 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 		if age < leastPatience {
 			break
 		}
-		if a.hasStalled(now) {
+		if a.hasStalled(now) || a.isIgnored(now) {
 			if stalled == nil {
 				stalled = n
 				waited = age
@@ -115,13 +115,20 @@ func (r *Router) mayProbe(a *attempt, now time.Time) bool {
 	n := a.node
 	isUnheard := n.heard.IsZero() || min(now.Sub(n.heard), now.Sub(a.started)) > unheardFor
 	isUnwatched := isUnheard && !a.multiplexed.Load()
-	return n.down || isUnwatched || r.probeCredit.isLeft(now)
+	return n.down || isUnwatched || r.probeCredit.isLeft(now) || r.probeCredit.mayBorrow() && a.isIgnored(now)
 }
 
 // hasStalled reports whether an attempt is late, and its node has served no other call lately either. A node
 // that serves is alive and in touch with its peers, so it will itself send the call after a new leader.
 func (a *attempt) hasStalled(now time.Time) bool {
 	return min(now.Sub(a.started), now.Sub(a.node.served)) >= time.Duration(a.patience)
+}
+
+// isIgnored reports whether an attempt's node has left a ping unanswered, which says much more than a late call does.
+func (a *attempt) isIgnored(now time.Time) bool {
+	const usualPong = 200 * time.Millisecond
+	unanswered := min(a.client.Unanswered(now), now.Sub(a.node.heard))
+	return unanswered > max(usualPong, a.patience.slowestRecent()/2)
 }
 
 // mayBeLost reports whether another try could do better than one that is merely slow. A multiplexed

@@ -197,6 +197,7 @@ func (n *node) openEngine(ctx context.Context, mux *http.ServeMux) (rejoined fun
 		Config: n.config, Dir: filepath.Join(n.config.Dir, "catalog"), Log: n.log, Credential: n.credential,
 		Repository: n.layers.Cluster(), Health: &n.health, Format: schema.FormatVersion,
 		Archive: heads{n}, Ended: n.endedRows(), PollEvery: n.question.every, TimeLimit: n.layers.TimeLimit, Apart: 1 + len(names.Keepers),
+		DoorWait: func() time.Duration { return n.router.Door.OldestWait() }, // the router is made later
 	}
 	if err := raft.CheckUpgrade(ctx, options, n.upgradeCheck()); err != nil {
 		return nil, err

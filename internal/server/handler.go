@@ -18,7 +18,6 @@ import (
 	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/server/console"
 	"github.com/tidemark/tidemark/internal/server/status"
-	"github.com/tidemark/tidemark/internal/transport/door"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
@@ -27,7 +26,6 @@ import (
 func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *auth.Guard, problems *health.Registry) {
 	registry := prometheus.NewRegistry()
 	admitter := newAdmitter()
-	entrance := door.New(r.claimsOf)
 	r.guard = guard
 	r.observer = &status.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Health: problems, Latency: admitter.latency, Ask: r.describe}
 	r.observer.LacksStore = r.LacksStore
@@ -36,7 +34,7 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 		r.observer.Replicas, r.observer.Founders = r.config.Replicas, len(r.config.Founders)
 	}
 	registry.MustRegister(r.observer.Metrics(r.leads), admitter.latency, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registry.MustRegister(doorMetrics(entrance)...)
+	registry.MustRegister(doorMetrics(r.Door)...)
 	if r.Buckets != nil {
 		registry.MustRegister(storeMetrics(r.Buckets.Budgets())...)
 	}
@@ -55,7 +53,7 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 		serveMux.Handle(prefix, validate(service))
 	}
 	muxConns := mux.NewHandler(services, admitter.admit)
-	muxConns.Door = entrance
+	muxConns.Door = r.Door
 	muxConns.Start = r.starter(admitter)
 	if guard == nil {
 		serveMux.Handle("GET "+mux.Path, muxConns)
@@ -64,7 +62,7 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(guard.Intercept)))
 		mount(api.NewAccessServiceHandler(guard, options))
 	}
-	options = connect.WithHandlerOptions(options, connect.WithInterceptors(throughDoor(entrance)))
+	options = connect.WithHandlerOptions(options, connect.WithInterceptors(throughDoor(r.Door)))
 	mount(api.NewRepositoryServiceHandler(services, options))
 	mount(api.NewTenantServiceHandler(services, options))
 	mount(api.NewSandboxServiceHandler(services, options))

@@ -30,6 +30,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/tenancy/quota"
 	"github.com/tidemark/tidemark/internal/tenancy/retention"
+	"github.com/tidemark/tidemark/internal/transport/door"
 )
 
 const (
@@ -84,6 +85,8 @@ type Router struct {
 	Keys *keyring.Ring
 	// ShardsInUse is as in arbiter.Settings. Set it before Mount too.
 	ShardsInUse *atomic.Int32
+	// Door is where the node's calls wait for CPU.
+	Door *door.Door
 
 	config     config.Node
 	repository ids.Repository
@@ -116,7 +119,9 @@ type Router struct {
 
 // NewRouter returns a router with no local shard. The credential may be nil.
 func NewRouter(c config.Node, repository ids.Repository, e engine.Engine, own *certs.Credential) *Router {
-	return &Router{config: c, repository: repository, engine: e, client: newPeerClient(c.URL, own), relaying: relays{leaderOf: func(id ids.Shard) string { return e.Leader(id) }}}
+	r := &Router{config: c, repository: repository, engine: e, client: newPeerClient(c.URL, own), relaying: relays{leaderOf: func(id ids.Shard) string { return e.Leader(id) }}}
+	r.Door = door.New(r.claimsOf)
+	return r
 }
 
 // Lead sends a shard's calls to local until the returned function is called.

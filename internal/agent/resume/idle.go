@@ -5,10 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
-
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/cores"
 )
 
 const (
@@ -35,7 +33,7 @@ type IdleMeter struct {
 }
 
 // NewIdleMeter returns a meter of the cores on which this process may run.
-func NewIdleMeter() *IdleMeter { return &IdleMeter{read: readCores} }
+func NewIdleMeter() *IdleMeter { return &IdleMeter{read: cores.Read} }
 
 // IsBusy reports whether the host has been busy since the last measurement. If that was less than
 // idleInterval ago, it repeats its last answer.
@@ -62,26 +60,4 @@ func (m *IdleMeter) await(ctx context.Context, deadline time.Time) {
 	for ctx.Err() == nil && time.Now().Before(deadline) && m.IsBusy() {
 		clock.Sleep(ctx, idleInterval)
 	}
-}
-
-// readCores returns the idle and total seconds of the cores on which this process may run. After an
-// error both numbers are zero, and the host counts as idle.
-func readCores() (idle, total float64) {
-	var allowed unix.CPUSet
-	err := unix.SchedGetaffinity(0, &allowed)
-	if err != nil {
-		return 0, 0
-	}
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, 0
-	}
-	stat, _ := proc.Stat()
-	for number, core := range stat.CPU {
-		if allowed.IsSet(int(number)) {
-			idle += core.Idle + core.Iowait
-			total += core.Idle + core.Iowait + core.User + core.Nice + core.System + core.IRQ + core.SoftIRQ + core.Steal
-		}
-	}
-	return idle, total
 }

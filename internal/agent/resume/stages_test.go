@@ -61,7 +61,7 @@ func TestAFillWaitsForIdleCoresUntilItsDeadline(t *testing.T) {
 }
 
 func TestTheKernelTellsHowIdleTheCoresAre(t *testing.T) {
-	idle, total := readCores()
+	idle, total := NewIdleMeter().read()
 	if idle <= 0 || total <= idle {
 		t.Errorf("the cores have been idle for %v of %v seconds", idle, total)
 	}

@@ -53,6 +53,8 @@ type Options struct {
 	PollEvery time.Duration
 	// TimeLimit is store.Layers.TimeLimit. It may be nil.
 	TimeLimit func(least time.Duration, requests int) time.Duration
+	// DoorWait returns how long the oldest call has waited for CPU. It may be nil.
+	DoorWait func() time.Duration
 	// Apart is how many of the first shards stand in for each other, and so should not fail together.
 	Apart  int
 	Log    *slog.Logger

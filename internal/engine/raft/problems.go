@@ -121,6 +121,9 @@ func (e *Engine) reportSpeed(speed cluster.Speed) {
 		What:   fmt.Sprintf("it adds %v to a commit, much more than the other nodes do", speed.Delay.Round(time.Millisecond)),
 		Advice: "Check the machine's disk, network and CPU. Meanwhile the node hands the shards that it leads to quicker ones.",
 	}
+	if speed.Starved {
+		problem.What = fmt.Sprintf("its calls wait %v for CPU, while other nodes have more idle than it gets", speed.Backlog.Round(time.Millisecond))
+	}
 	if speed.Stays {
 		problem.Advice = "Check the machine's disk, network and CPU. The node keeps the shards that it leads, because shed_when_slow is off."
 	}

@@ -26,6 +26,8 @@ func (e *Engine) measureSpeed(ctx context.Context) {
 	var saturatedUntil time.Time
 	var averageUse float64
 	cpu := delay.NewCPUMeter(threads.Most())
+	machine := newCoreMeter()
+	var backlog cluster.BacklogHistory
 	for clock.SleepUntilNext(ctx, delay.Period) {
 		now := time.Now()
 		view := e.peers.View()
@@ -38,12 +40,16 @@ func (e *Engine) measureSpeed(ctx context.Context) {
 		measured.Saturated = now.Before(saturatedUntil)
 		history.Jitter = e.jitter.allowance()
 		measured.CPU = int(100 * averageUse)
+		measured.Cores = machine.read(now)
+		if e.opts.DoorWait != nil {
+			measured.Backlog = backlog.Observe(e.opts.DoorWait())
+		}
 		speed := history.Observe(now, view, e.self.URL, measured)
 		e.mu.Lock()
 		e.speed = speed
 		e.mu.Unlock()
 		if speed.Slow != last.Slow {
-			e.opts.Log.Warn("this node's speed has changed", "slow", speed.Slow, "delay", speed.Delay, "own_commits", speed.Own)
+			e.opts.Log.Warn("this node's speed has changed", "slow", speed.Slow, "delay", speed.Delay, "own_commits", speed.Own, "starved", speed.Starved)
 			e.peers.Announce()
 		}
 		e.reportSpeed(speed)

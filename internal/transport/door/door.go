@@ -143,6 +143,16 @@ func (d *Door) Waiting() int {
 	return d.arrivals.Len()
 }
 
+// OldestWait returns how long the oldest call has waited, or 0 if none waits.
+func (d *Door) OldestWait() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if oldest := d.arrivals.Front(); oldest != nil {
+		return time.Since(oldest.Value.(*waiting).since)
+	}
+	return 0
+}
+
 // TurnedAway returns how many calls have waited in vain.
 func (d *Door) TurnedAway() int64 {
 	d.mu.Lock()

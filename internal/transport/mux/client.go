@@ -24,11 +24,6 @@ import (
 )
 
 const (
-	// While calls wait on a mux connection, it is pinged after one tick with no reply, and closed
-	// after maxQuiet such ticks. An idle connection sends nothing.
-	tick     = 500 * time.Millisecond
-	maxQuiet = 5
-
 	// abandonedWait is how long a call may outlast its deadline, to learn that it has had no effect.
 	abandonedWait = 50 * time.Millisecond
 
@@ -65,6 +60,7 @@ type Client struct {
 	http connect.HTTPClient
 
 	current atomic.Pointer[mux]
+	dialed  atomic.Pointer[time.Time] // nil unless a dial is under way
 	mu      sync.Mutex
 	dialing bool // also true during the pause after a failed dial
 	closed  bool
@@ -293,7 +289,9 @@ func (c *Client) startDial() <-chan struct{} {
 	c.dialing = true
 	go func() {
 		time.AfterFunc(firstDialWait, c.markTried)
+		c.dialed.Store(new(time.Now()))
 		err := c.connect()
+		c.dialed.Store(nil)
 		c.markTried()
 		if errors.Is(err, errRefused) {
 			c.mu.Lock()
@@ -369,6 +367,7 @@ func (c *Client) use(t *mux) error {
 		return t.err
 	}
 	c.mu.Lock()
+	c.dialed.Store(nil)
 	c.current.Store(t)
 	c.everConnected = true
 	c.markTried()
@@ -390,8 +389,9 @@ func (c *Client) use(t *mux) error {
 // A mux is the client's end of a mux connection.
 type mux struct {
 	*framedConn
-	methods byte         // how many the node knows
-	quiet   atomic.Int32 // ticks for which calls have waited and nothing has come
+	methods byte                      // how many the node knows
+	quiet   atomic.Int32              // ticks for which calls have waited and nothing has come
+	pinged  atomic.Pointer[time.Time] // nil unless nothing has come since a ping
 
 	calls   sync.Mutex
 	last    uint32
@@ -449,7 +449,7 @@ func (t *mux) deliver() error {
 		if err != nil {
 			return err
 		}
-		t.quiet.Store(0)
+		t.noteFrame()
 		if answer := t.forget(f.call); answer != nil {
 			answer.receive(&b, f)
 		}
@@ -466,32 +466,4 @@ func (t *mux) failAll() {
 		r.fail(&b, t.err)
 	}
 	b.End()
-}
-
-// watch ends a mux connection that a partition has left dead. TCP alone would take minutes to
-// notice. It runs once a tick for as long as calls wait.
-func (t *mux) watch() {
-	t.calls.Lock()
-	waiting := len(t.waiting) > 0
-	t.watched = waiting
-	t.calls.Unlock()
-	if !waiting {
-		return
-	}
-	quiet := t.quiet.Add(1)
-	if quiet > maxQuiet {
-		t.end(errSilent)
-		return
-	}
-	if quiet > 1 { // The first tick may have had replies.
-		t.ping()
-	}
-	time.AfterFunc(tick, t.watch)
-}
-
-func (t *mux) ping() <-chan frame {
-	pong := make(inbox, 1)
-	number := t.expect(pong)
-	_ = t.send(number, ping, nil, nil) // a frame with no payload cannot fail to encode
-	return pong
 }

@@ -51,9 +51,14 @@ type Speed struct {
 	// Saturated says that the node's own work has lately kept all its cores busy.
 	Saturated bool `json:",omitempty"`
 	// CPU is the percentage of its cores that it has used, over about the time for which Load is averaged.
-	CPU int `json:",omitempty"`
+	CPU   int   `json:",omitempty"`
+	Cores Cores `json:",omitzero"`
+	// Backlog is how long its calls have to wait at its door, if that has lasted.
+	Backlog time.Duration `json:",omitempty"`
 
-	// Delay is what the node adds to a commit, by Own or by the others' Acks.
+	// Starved says that the Backlog counts, because other nodes have more room.
+	Starved bool `json:",omitempty"`
+	// Delay is what the node adds to a commit, by Own or by the others' Acks, or to a call if it is Starved.
 	Delay       time.Duration `json:",omitempty"`
 	Slow        bool          `json:",omitempty"`
 	OnProbation bool          `json:",omitempty"`
@@ -76,13 +81,17 @@ type SpeedHistory struct {
 	doubtedSince time.Time // when it became late with no overload to explain that
 }
 
-// Observe completes the Speed of the node self, whose Acks, Own, Saturated, CPU and Stays are given.
+// Observe completes the Speed of the node self, whose measurements and Stays are given.
 func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Speed) Speed {
 	acks := v.ackDelay(self)
 	if acks == 0 {
 		acks = v.leastDelay(measured.Acks)
 	}
 	measured.Delay = max(measured.Own, acks)
+	measured.Starved = v.starves(self, measured)
+	if measured.Starved {
+		measured.Delay = max(measured.Delay, measured.Backlog)
+	}
 	limit := v.delayLimit(self)
 	if h.slow {
 		limit = limit * 2 / 3 // so that a node near the limit does not go back and forth
@@ -98,7 +107,7 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 	// its load away.
 	excused := h.overloaded(now, share) && v.leadsInUse(self) > 1
 	// But work that fills one node's cores would fill the next one's too.
-	if measured.Saturated && now.Sub(h.lateSince) < longestExcuse {
+	if measured.Saturated && !measured.Starved && now.Sub(h.lateSince) < longestExcuse {
 		excused = true
 	}
 	if excused || !late {
@@ -234,6 +243,9 @@ func (v View) leadsInUse(url string) (count int) {
 // outpaces reports whether a node is clearly faster than another whose delay callers notice. We
 // take that to mean that it has spare capacity, since a node with none acknowledges late.
 func (s Speed) outpaces(other Speed) bool {
+	if other.Starved && !s.Cores.hasRoomFor(other.Cores) {
+		return false
+	}
 	return other.Delay > noticeableDelay && 2*s.Delay < other.Delay
 }
 
