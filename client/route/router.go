@@ -36,6 +36,7 @@ type Router struct {
 	spreader   spreader
 	hot        hotSnapshots
 	retries    retryBudget
+	windows    windows
 	anchors    atomic.Uint32 // how many shards resolve the names of sandboxes; 0 until that is known
 	http       *http.Client
 	seeds      []string
@@ -208,7 +209,15 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	slot := laneSlot{of: &lane.slots}
 	defer slot.leave()
 	for repeated := false; ; repeated = true {
+		window := r.windows.find(to, req)
+		if window != nil {
+			slot.leave() // Those that are in the window may be waiting for it.
+			if err := r.windows.enter(ctx, window, began); err != nil {
+				return nil, unanswered(err, cmp.Or(last, errHeldBack))
+			}
+		}
 		if err := slot.take(ctx, began); err != nil {
+			r.windows.leave(window, unknown)
 			return nil, unanswered(err, last)
 		}
 		if time.Since(began) > overdueAfter && !door.IsRetrying(ctx) {
@@ -216,6 +225,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		}
 		a, err := r.begin(ctx, to, failed, timeout)
 		if err != nil {
+			r.windows.leave(window, unknown)
 			return nil, unanswered(err, last)
 		}
 		a.request = any(req).(proto.Message)
@@ -232,7 +242,9 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		refused := refusal(err, a.unencodable)
 		a.mismatch, _ = errors.AsType[*mismatch](err)
 		r.end(a, err == nil, refused != nil, cut != nil)
-		if err == nil || refused != nil && !refused.Reason.Retryable() {
+		outcome := outcomeOf(err, refused)
+		r.windows.noteTry(a, window, &lane.slots, outcome)
+		if outcome == answered {
 			r.retries.noteAnswer(repeated)
 		}
 		if a.mismatch != nil {

@@ -57,6 +57,12 @@ func (s *slots) take(ctx context.Context, began time.Time) error {
 	return ctx.Err()
 }
 
+func (s *slots) countFree() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.free
+}
+
 func (s *slots) release() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

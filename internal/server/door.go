@@ -3,14 +3,12 @@ package server
 import (
 	"cmp"
 	"context"
-	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/security/apikey"
 	"github.com/tidemark/tidemark/internal/transport/door"
 )
 
@@ -55,27 +53,12 @@ func (r *Router) claimsOf(request any) door.Claims {
 	if req, ok := request.(interface{ GetSandbox() string }); ok && err != nil {
 		shard, _ = shardNamed("sandbox", req.GetSandbox()) // The calls that name no shard wait with those of shard 0.
 	}
-	return door.Claims{Shard: shard, Tenant: tenantOf(request), Caller: callerOf(request)}
+	return door.Claims{Shard: shard, Tenant: door.TenantOf(request), Caller: callerOf(request)}
 }
 
 func (r *Router) claimsOfFork(text string, request any) door.Claims {
 	name, _ := ids.ParseSandboxName(text) // The shard refuses an invalid one.
 	return door.Claims{Shard: uint32(name.Anchor(int(r.anchors.Load()))), Tenant: name.Namespace, Caller: callerOf(request)}
-}
-
-// tenantOf returns the namespace that a request writes to, or else the key that has signed its grant.
-func tenantOf(request any) string {
-	if req, ok := request.(interface{ GetGrant() string }); ok && req.GetGrant() != "" {
-		return apikey.ClaimedTenant(req.GetGrant())
-	}
-	if req, ok := request.(interface{ GetNamespace() string }); ok {
-		return req.GetNamespace()
-	}
-	if req, ok := request.(interface{ GetName() string }); ok {
-		namespace, _, _ := strings.Cut(req.GetName(), "/")
-		return namespace
-	}
-	return ""
 }
 
 // callerOf returns a request's credential, or its holder in a cluster that has no credentials.

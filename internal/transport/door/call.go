@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/security/apikey"
 )
 
 // A stage says how far a call is in a sandbox's life. Later stages go first, so a node finishes what it has begun.
@@ -81,6 +82,21 @@ func (c Call) weight() int {
 type Claims struct {
 	Shard          uint32
 	Tenant, Caller string
+}
+
+// TenantOf returns the namespace that a request writes to, or else the key that has signed its grant.
+func TenantOf(request any) string {
+	if req, ok := request.(interface{ GetGrant() string }); ok && req.GetGrant() != "" {
+		return apikey.ClaimedTenant(req.GetGrant())
+	}
+	if req, ok := request.(interface{ GetNamespace() string }); ok {
+		return req.GetNamespace()
+	}
+	if req, ok := request.(interface{ GetName() string }); ok {
+		namespace, _, _ := strings.Cut(req.GetName(), "/")
+		return namespace
+	}
+	return ""
 }
 
 func (c Claims) path() path { return path{strconv.Itoa(int(c.Shard)), c.Tenant, c.Caller} }
