@@ -12,6 +12,10 @@ import (
 	"io"
 	mathrand "math/rand/v2"
 	"net/http"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,6 +40,8 @@ var (
 	mirrorRate   = flag.Int("mirror-rate", 350, "checkpoints a second")
 	mirrorPhase  = flag.Duration("mirror-phase", 30*time.Second, "how long each phase of the load lasts")
 	mirrorLayers = flag.Int("mirror-layers", 2_000_000, "how many layers a promoted catalog has")
+	mirrorShards = flag.Int("mirror-shards", 60, "how many shards the first site has")
+	mirrorRounds = flag.Int("mirror-rounds", 300, "for how many rounds a mirror runs before its promotion; a day has 17,280")
 )
 
 // A farLink delays each request by a round trip, and shares a bandwidth among those to the mirror.
@@ -158,7 +164,7 @@ func (l *steadyLoad) phase() *latency.Recorder {
 }
 
 func TestMeasureAMirrorUnderLoad(t *testing.T) {
-	w := startFirstSite(t, local.Options{Nodes: 3, Shards: 4, Front: farStore(t, 20*time.Millisecond).Front})
+	w := startFirstSite(t, local.Options{Nodes: 3, Shards: *mirrorShards, Front: farStore(t, 20*time.Millisecond).Front})
 	link := &farLink{}
 	m, load := withFarMirror(w, link, 1), &steadyLoad{world: w}
 	load.open()
@@ -254,23 +260,34 @@ func (m *mirrored) copyPlainly() (_ time.Duration, bytes int64) {
 
 // The layers are rows with no objects, which a promotion does not look for. Every second one has a snapshot.
 func TestMeasureAMirrorsPromotion(t *testing.T) {
-	const shards, batch = 4, 1000
+	const batch = 1000
+	shards := *mirrorShards
 	w := startFirstSite(t, local.Options{Nodes: 1, Shards: shards, Configure: func(_ int, c *config.Node) { c.Testing.Filler = true }})
 	w.ctx = t.Context()
-	m := withMirror(w, local.Options{Nodes: 3}, 0)
+	var delay, requests atomic.Int64
+	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+		time.Sleep(time.Duration(delay.Load()))
+		requests.Add(1)
+		store.ServeHTTP(reply, req)
+	}}
+	t.Cleanup(tap.Close)
+	m := withMirror(w, local.Options{Nodes: 3, Front: tap.Front}, 0)
+	m.settings.Every = 100 * time.Millisecond
+	w.check(m.settings.Save(m.file))
 	began := time.Now()
 	var filling errgroup.Group
 	filling.SetLimit(4 * shards)
+	fill := func(shard, layers int) error {
+		req := &api.LoadFillerRequest{Token: token(), Shard: uint32(shard)}
+		for i := range layers {
+			sum := make([]byte, sha256.Size)
+			rand.Read(sum)
+			req.Layers = append(req.Layers, &api.Filler{Back: uint32(min(i%10, 1)), Size: 1 << 20, Sha256: sum, Publish: i%2 == 1})
+		}
+		return failure(w.sdk.Raw().LoadFiller(w.ctx, req))
+	}
 	for n := range *mirrorLayers / batch {
-		filling.Go(func() error {
-			req := &api.LoadFillerRequest{Token: token(), Shard: uint32(n % shards)}
-			for i := range batch {
-				sum := make([]byte, sha256.Size)
-				rand.Read(sum)
-				req.Layers = append(req.Layers, &api.Filler{Back: uint32(min(i%10, 1)), Size: 1 << 20, Sha256: sum, Publish: i%2 == 1})
-			}
-			return failure(w.sdk.Raw().LoadFiller(w.ctx, req))
-		})
+		filling.Go(func() error { return fill(n%shards, batch) })
 	}
 	w.check(filling.Wait())
 	kept := w.publish("", 1)
@@ -281,12 +298,64 @@ func TestMeasureAMirrorsPromotion(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	t.Logf("filling took %.0f s, and the mirror's first copy of the rows %.0f s", filled.Sub(began).Seconds(), time.Since(filled).Seconds())
+	for range *mirrorRounds { // A thin load gives the longest chains, since no shard takes a new base.
+		for shard := range shards {
+			filling.Go(func() error { return fill(shard, 1) })
+		}
+		w.check(filling.Wait())
+		m.awaitWhole()
+	}
 	m.destroyFirstSite()
 
+	delay.Store(int64(20 * time.Millisecond))
+	requests.Store(0)
 	began = time.Now()
 	second, _ := m.promote()
 	hold, err := second.host.OpenSandbox(second.ctx, w.namespace()+"/box", 0)
 	w.check(err)
 	w.check(cmp.Or(readAll(second.ctx, hold), hold.Release(second.ctx)))
-	t.Logf("%d layers: a sandbox is open and read %.1f s after the command\n%s", *mirrorLayers, time.Since(began).Seconds(), strings.Join(m.promotion, "\n"))
+	steps := slices.DeleteFunc(m.promotion, func(line string) bool { return strings.Contains(line, "shard ") })
+	t.Logf("%s\n%d layers and %d rounds: a sandbox is open and read %.1f s after the command, and %d requests",
+		strings.Join(steps, "\n"), *mirrorLayers, *mirrorRounds, time.Since(began).Seconds(), requests.Load())
+}
+
+// The mirror and its store get a quarter of the cores, and its store is in memory. So only its requests can slow the first site.
+func TestMeasureAMirrorsCostToTheFirstSite(t *testing.T) {
+	cores := runtime.NumCPU()
+	first, second := fmt.Sprint("0-", cores*3/4-1), fmt.Sprint(cores*3/4, "-", cores-1)
+	pin := func(pid int, cores string) {
+		if said, err := exec.Command("taskset", "-a", "-p", "-c", cores, fmt.Sprint(pid)).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+	}
+	pin(os.Getpid(), first)
+	defer pin(os.Getpid(), fmt.Sprint("0-", cores-1))
+	w := startFirstSite(t, local.Options{Nodes: 3, Shards: *mirrorShards, Front: farStore(t, 20*time.Millisecond).Front})
+	w.ctx = t.Context()
+	inMemory, err := os.MkdirTemp("/dev/shm", "mirror")
+	w.check(err)
+	t.Cleanup(func() { w.check(os.RemoveAll(inMemory)) })
+	m, load := withMirror(w, local.Options{Nodes: 1, Dir: inMemory}, 0), &steadyLoad{world: w}
+	m.settings.Every = config.DefaultMirror().Every
+	w.check(m.settings.Save(m.file))
+	pin(m.second.Stores()[0].PID(), second)
+	load.open()
+	var alone, beside latency.Histogram
+	measure := func(name string, all *latency.Histogram) {
+		times := load.phase().Times
+		all.Merge(times)
+		t.Logf("%s: a checkpoint takes %.1f ms, and %.1f ms at p99", name, times.Millis(0.5), times.Millis(0.99))
+	}
+	measure("to warm up", new(latency.Histogram))
+	for range 2 {
+		measure("with no mirror", &alone)
+		process := m.startMirror()
+		pin(process.Process.Pid, second)
+		m.awaitWhole()
+		measure("with a mirror", &beside)
+		process.end(syscall.SIGTERM)
+		w.cli(0, "mirror", "forget", m.settings.To[0].Place())
+	}
+	measure("with no mirror", &alone)
+	t.Logf("the p99 is %.1f ms alone and %.1f ms beside a mirror, which is %.3f times as long", alone.Millis(0.99), beside.Millis(0.99), beside.Millis(0.99)/alone.Millis(0.99))
 }
