@@ -27,6 +27,8 @@ const (
 	copyTries    = 3
 )
 
+var errSpoilt = fmt.Errorf("in the mirror, %w", s3.ErrMismatch)
+
 // A sourceError is one of the first site's buckets. It costs a round its layer, and does not stop the others.
 type sourceError struct{ error }
 
@@ -38,6 +40,7 @@ type copier struct {
 	places   chan struct{} // one for each request or transfer that may be under way
 	// These count what has been sent to the mirror.
 	objects, bytes atomic.Int64
+	repaired       atomic.Int64 // layers
 }
 
 // copyAll returns the layers that the first site has not given.
@@ -48,8 +51,14 @@ func (c *copier) copyAll(ctx context.Context, layers []layer) (result outcome, _
 	for _, l := range layers {
 		group.Go(func() error {
 			err := c.copyLayer(ctx, l)
+			if err == nil && l.Repair {
+				c.repaired.Add(1)
+			}
 			if _, atSource := errors.AsType[sourceError](err); !atSource || ctx.Err() != nil {
 				return errors.Join(err, ctx.Err())
+			}
+			if l.Repair && isDefinite(err) { // The first site has deleted it since its base, or has lost it too and reports that.
+				return nil
 			}
 			// A row is also written when its layer is published again, so the mirror may have had the layer for long.
 			if c.check(ctx, l, false) == nil {
@@ -98,8 +107,29 @@ func (c *copier) copyLayer(ctx context.Context, l layer) error {
 		}
 	}
 	return c.onEachObject(ctx, l, func(ctx context.Context, n int, key string) error {
-		return c.copyObject(ctx, l, key, spec.ObjectSize(n), sums[n])
+		err := c.copyObject(ctx, l, key, spec.ObjectSize(n), sums[n])
+		if errors.Is(err, errSpoilt) {
+			return c.replace(ctx, l, key, spec.ObjectSize(n), sums[n])
+		}
+		return err
 	})
+}
+
+// replace deletes an object that is not the layer's, and copies it again. What is left of it stays unless the first site has it whole (M8).
+func (c *copier) replace(ctx context.Context, l layer, key string, size int64, sum [sha256.Size]byte) error {
+	found, err := sumOf(pace.As(ctx, pace.Background), c.from.of(l.id()), key, size, true)
+	if err == nil && found != sum {
+		err = s3.ErrMismatch
+	}
+	if err != nil {
+		return sourceError{fmt.Errorf("reading %s: %w", key, err)}
+	}
+	deleting, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := c.to.of(l.id()).Delete(deleting, []string{key})[0]; err != nil {
+		return err
+	}
+	return c.copyObject(ctx, l, key, size, sum)
 }
 
 // check fails unless the mirror has a layer. It goes by the store's checksums, unless it must read or there are none.
@@ -184,7 +214,7 @@ func (c *copier) copyObject(ctx context.Context, l layer, key string, size int64
 func verify(ctx context.Context, target s3.Bucket, key string, size int64, sum [sha256.Size]byte) error {
 	found, err := sumOf(ctx, target, key, size, false)
 	if errors.Is(err, s3.ErrMismatch) || err == nil && found != sum {
-		return fmt.Errorf("the mirror's %s: %w; delete it there, and it is copied again", key, s3.ErrMismatch)
+		return fmt.Errorf("%s: %w", key, errSpoilt)
 	}
 	return err
 }

@@ -147,27 +147,27 @@ func (c *Copy) Load(ctx context.Context, archive bucketlog.Archive, apply bucket
 	return nil
 }
 
-// pagesOf names the pages that lead from a chain's base to its end. Those of a rival's plan may lead there too, with the same writes.
+// pagesOf names the fewest pages that lead from a chain's base to its end.
 func (c *Copy) pagesOf(ctx context.Context, chain chain) (names []string, _ error) {
 	prefix := c.to.key(pagesFolder)
-	starts := map[uint64]uint64{} // by the index at which a page ends
+	var stored []page.Span
 	err := each(ctx, c.to.all[0], prefix+chain.ID+"/", prefix+page.Boundary(chain.ID, chain.Base), func(o s3.Object) bool {
 		after, through, isLog := page.ParseLogName(o.Key)
-		if isLog {
-			starts[through] = after
+		if isLog && through <= chain.Place.Index {
+			stored = append(stored, page.Span{After: after, Through: through})
 		}
 		return through <= chain.Place.Index
 	})
 	if err != nil {
 		return nil, err
 	}
-	for index := chain.Place.Index; index > chain.Base; index = starts[index] {
-		if _, found := starts[index]; !found {
-			return nil, fmt.Errorf("the mirror lacks the page %s%s.*; try an earlier time", prefix, page.Boundary(chain.ID, index))
-		}
-		names = append(names, page.LogName(chain.ID, starts[index], index))
+	path, gap := page.Cover(stored, chain.Base, chain.Place.Index)
+	if gap != 0 {
+		return nil, fmt.Errorf("the mirror lacks the page %s%s.*; try an earlier time", prefix, page.Boundary(chain.ID, gap))
 	}
-	slices.Reverse(names)
+	for _, span := range path {
+		names = append(names, page.LogName(chain.ID, span.After, span.Through))
+	}
 	return names, nil
 }
 
@@ -199,7 +199,7 @@ func (c *Copy) Absent(ctx context.Context, layers []schema.Layer, readBytes bool
 	group.SetLimit(cap(c.places))
 	for i, l := range layers {
 		group.Go(func() error {
-			err := c.check(ctx, layer{l.ID.Shard, l.ID.Serial, l.Spec.Size, l.Spec.SHA256[:], l.Spec.PartShift}, readBytes)
+			err := c.check(ctx, layer{Shard: l.ID.Shard, Serial: l.ID.Serial, Size: l.Spec.Size, SHA256: l.Spec.SHA256[:], PartShift: l.Spec.PartShift}, readBytes)
 			if lacks[i] = isDefinite(err); lacks[i] {
 				return nil
 			}

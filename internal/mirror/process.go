@@ -42,6 +42,8 @@ type Process struct {
 	Log     *slog.Logger
 	// RoundLayers is about how many new layers a round takes at most, which bounds the memory. Zero is the default.
 	RoundLayers int
+	// ShortcutPages is about how many pages one shortcut stands for. Zero is the default.
+	ShortcutPages int
 
 	copier
 	crew *crew
@@ -256,7 +258,7 @@ func (p *Process) keepReclaiming(ctx context.Context) error {
 func (p *Process) report(ctx context.Context, r record, problem string) {
 	if time.Since(p.loggedAt) >= logEvery || (problem == "") != (p.problem == "") {
 		p.loggedAt, p.problem = time.Now(), problem
-		attributes := []any{"whole_as_of", r.Whole.String(), "objects_sent", p.objects.Load(), "bytes_sent", p.bytes.Load()}
+		attributes := []any{"whole_as_of", r.Whole.String(), "objects_sent", p.objects.Load(), "bytes_sent", p.bytes.Load(), "layers_repaired", p.repaired.Load()}
 		if problem == "" {
 			p.Log.Info("the mirror is up to date", attributes...)
 		} else {

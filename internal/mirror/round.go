@@ -31,6 +31,9 @@ type chain struct {
 	Base  uint64 `json:"base"`
 	Parts uint32 `json:"parts"`
 	Place place  `json:"place"`
+	// Shortcut is where the next shortcut begins, and Pages is how many pages have been stored since the last.
+	Shortcut place `json:"shortcut,omitzero"`
+	Pages    int   `json:"pages,omitempty"`
 	// Next is a base that is being stored, or nil.
 	Next *nextBase `json:"next,omitempty"`
 
@@ -54,7 +57,7 @@ type nextBase struct {
 	Parts  uint32 `json:"parts"`
 	Detail []byte `json:"detail"`
 	Stored uint32 `json:"stored"`
-	// Compared is the serial up to which a chain's first base has been compared with the mirror's layers.
+	// Compared is the serial up to which the base has been compared with the mirror's layers.
 	Compared uint64 `json:"compared,omitempty"`
 }
 
@@ -76,10 +79,12 @@ type layer struct {
 	Size      int64     `json:"size"`
 	SHA256    []byte    `json:"sha256,omitempty"`
 	PartShift uint8     `json:"part_shift,omitempty"`
+	// Repair says that only a later base names the layer. A page of an earlier round may have condemned it since (M8).
+	Repair bool `json:"repair,omitempty"`
 }
 
 func layerOf(l *api.MirrorLayer) layer {
-	return layer{ids.Shard(l.Shard), l.Serial, l.Size, l.Sha256, uint8(l.PartShift)}
+	return layer{Shard: ids.Shard(l.Shard), Serial: l.Serial, Size: l.Size, SHA256: l.Sha256, PartShift: uint8(l.PartShift)}
 }
 
 func (l layer) id() ids.Layer { return ids.Layer{Shard: l.Shard, Serial: l.Serial} }

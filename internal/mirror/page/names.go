@@ -2,6 +2,7 @@ package page
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -25,4 +26,26 @@ func LogName(chain string, after, through uint64) string {
 func ParseLogName(name string) (after, through uint64, isLog bool) {
 	_, err := fmt.Sscanf(name[strings.LastIndexByte(name, '/')+1:], "%d.after%d", &through, &after)
 	return after, through, err == nil && after < through
+}
+
+// A Span is what a page has of the log: the writes after one index, up to another.
+type Span struct{ After, Through uint64 }
+
+// Cover returns the fewest spans that lead from one index to a later one, or else the index at which a missing one would end.
+// The stored spans are in the order of their ends, and none ends later. Since writes are blind, the chosen ones may overlap.
+func Cover(stored []Span, from, to uint64) (path []Span, gap uint64) {
+	for to > from {
+		best := Span{After: to}
+		for ; len(stored) > 0 && stored[len(stored)-1].Through >= to; stored = stored[:len(stored)-1] {
+			if last := stored[len(stored)-1]; last.After < best.After {
+				best = last
+			}
+		}
+		if best.After == to {
+			return nil, to
+		}
+		path, to = append(path, best), best.After
+	}
+	slices.Reverse(path)
+	return path, 0
 }
