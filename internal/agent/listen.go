@@ -50,7 +50,9 @@ func (a *agent) listen() (stop func(), err error) {
 	server := &http.Server{Handler: api.RequireProtocol(mux), ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // it ends only when stop is called
 	stopRemote := remote.Server{
-		Options: a.Remote, Check: a.Client.Raw().CheckPass, Health: &a.health, Log: a.Log,
+		Options: a.Remote, Check: a.Client.Raw().CheckPass, Health: &a.health, Log: a.Log, AwaitReady: a.awaitReady,
+		Volumes: namesOf(a, func(*volume.Volume) bool { return true }),
+		VMs:     namesOf(a, func(v *volume.Volume) bool { return a.machineOf(v) != "" }),
 		Handler: func(rules connect.Interceptor) http.Handler {
 			return api.RequireProtocol(a.calls(connect.UnaryInterceptorFunc(withReasons), rules))
 		},
@@ -63,6 +65,18 @@ func (a *agent) listen() (stop func(), err error) {
 		stopping.Go(func() { stopRemote(ctx) })
 		_ = server.Shutdown(ctx) // the exit of the process ends what is left
 	}, nil
+}
+
+// namesOf returns a function that lists some of the volumes whose names have a prefix.
+func namesOf(a *agent, counts func(*volume.Volume) bool) func(prefix string) []string {
+	return func(prefix string) (names []string) {
+		for _, v := range a.manager.Volumes() {
+			if strings.HasPrefix(v.Name(), prefix) && counts(v) {
+				names = append(names, v.Name())
+			}
+		}
+		return names
+	}
 }
 
 // calls returns a router that has the API, and nothing else yet.

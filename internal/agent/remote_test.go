@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,13 +24,13 @@ type listener struct {
 	address, authority string
 }
 
-func (w *world) startListener() listener {
+func (w *world) startListener(flags ...string) listener {
 	credential := filepath.Join(w.TempDir(), "host.pem")
 	w.run("certs", "issue", "host", "web-17", "--dir", w.cluster.Authority(), "--out", credential)
 	addresses, err := freeport.Addresses(1)
 	w.check(err)
 	address := addresses[0]
-	h := w.startHost("--host", "web-17", "--credential", credential, "--machines", w.listMachines(), "--listen", address)
+	h := w.startHost(append(flags, "--host", "web-17", "--credential", credential, "--machines", w.listMachines(), "--listen", address)...)
 	return listener{h.endVMs(), address, filepath.Join(w.cluster.Authority(), certs.PublicFile)}
 }
 
@@ -224,5 +225,39 @@ func TestAnAgentDoesNotListenWithoutACredential(t *testing.T) {
 	output, err := w.tidemark("agent", "--mount", t.TempDir(), "--state", t.TempDir(), "--listen", "127.0.0.1:7402", "--check")
 	if err == nil || !strings.Contains(output, "--listen needs a cluster with TLS") {
 		t.Errorf("the agent said %q, %v", output, err)
+	}
+}
+
+func TestATenantTakesOnlyItsShareOfAHost(t *testing.T) {
+	w := startWorld(t, 1, withGrants)
+	l := w.startListener("--tenant-volumes", "3", "--tenant-vms", "1")
+	ml, other := l.newCaller("--write", "ml"), l.newCaller("--write", "ci")
+	w.check(ml.tryCreate("ml@vm", ml.grant("ml", "")))
+	ml.wantStart("ml@vm", false)
+	fork := func(children ...string) error {
+		req := &api.ForkVolumeRequest{Checkpoint: &api.CheckpointVolumeRequest{Name: "ml@vm", Token: "t"}}
+		for _, child := range children {
+			req.Children = append(req.Children, &api.Fork{Name: child})
+		}
+		return errorOf(ml.ForkVolume(w.ctx, req))
+	}
+	w.wantError("three forks", fork("ml@a", "ml@b", "ml@c"), api.QuotaExceeded)
+	w.check(fork("ml@a", "ml@b"))
+	l.KillServer()
+	w.check(fork("ml@a", "ml@b")) // A repeat needs no more room.
+	ml.wantStart("ml@vm", false)
+	w.wantError("a fourth volume", ml.tryCreate("ml@c", ml.grant("ml", "")), api.QuotaExceeded)
+	w.wantError("a second VM", errorOf(ml.tryStart("ml@a", "counter")), api.QuotaExceeded)
+	w.check(errorOf(ml.StopVm(w.ctx, &api.StopVmRequest{Name: "ml@vm"})))
+	ml.wantStart("ml@a", true)
+
+	var creating sync.WaitGroup
+	for n := range 8 {
+		grant := other.grant("ci", "")
+		creating.Go(func() { _ = other.tryCreate(fmt.Sprint("ci@", n), grant) }) // the listing shows how many got in
+	}
+	creating.Wait()
+	if names, err := other.tryList(); len(names) != 3 {
+		t.Errorf("eight calls at once have made %v, %v", names, err)
 	}
 }

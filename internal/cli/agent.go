@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/internal/agent"
 	"github.com/tidemark/tidemark/internal/agent/machine"
+	agentremote "github.com/tidemark/tidemark/internal/agent/remote"
 	"github.com/tidemark/tidemark/internal/agent/supervisor"
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
@@ -68,6 +69,8 @@ func init() {
 	flags.StringVar(&f.Peers.Zone, "zone", "", "fetch first from the other hosts that give this `name`")
 	flags.StringVar(&f.MachinesFile, "machines", "", "a `file` that lists the VMs which the agent may start; see docs/how-to/machines.md")
 	flags.StringVar(&f.Remote.Address, "listen", "", "also serve callers with an API key, over TLS at this `HOST:PORT`; see docs/how-to/fleet.md")
+	flags.IntVar(&f.Remote.TenantVolumes, "tenant-volumes", agentremote.DefaultTenantVolumes, "with --listen, how many volumes one namespace may have open")
+	flags.IntVar(&f.Remote.TenantVMs, "tenant-vms", agentremote.DefaultTenantVMs, "with --listen, how many VMs one namespace may run")
 	flags.IntVar(&f.Nice, "nice", -10, "the nice `value` of the server, for which VMs wait; 0 leaves it as it is")
 	flags.StringVar(&f.Host, "host", "", "the `name` to register under (default: the credential's, or the hostname)")
 	flags.StringVar(&f.group, "group", "", "let this `group` enter the mount, and so use every volume")
@@ -172,6 +175,9 @@ func (f *agentFlags) resolvePeers() (err error) {
 func (f *agentFlags) resolveRemote() error {
 	if f.Remote.Address == "" {
 		return nil
+	}
+	if min(f.Remote.TenantVolumes, f.Remote.TenantVMs) < 1 {
+		return errors.New("--tenant-volumes and --tenant-vms must be at least 1")
 	}
 	if _, port, err := net.SplitHostPort(f.Remote.Address); err != nil || port == "" || port == "0" {
 		return errors.New("--listen: give an address and a port, such as 10.0.0.7:7402 or :7402")

@@ -28,10 +28,12 @@ const (
 	idleTimeout    = 2 * time.Minute
 )
 
-// Options say where an agent listens.
+// Options say where an agent listens, and how much its callers may take.
 type Options struct {
 	Address string
 	TLS     *tls.Config
+	// TenantVolumes and TenantVMs are how many of each one namespace may have on this host.
+	TenantVolumes, TenantVMs int
 }
 
 // A Server answers remote callers.
@@ -40,8 +42,12 @@ type Server struct {
 	Check Checker
 	// Handler returns the handler of the agent's API, with an interceptor that must see each call.
 	Handler func(connect.Interceptor) http.Handler
-	Health  *health.Registry
-	Log     *slog.Logger
+	// Volumes and VMs return the names of the open volumes that begin with a prefix, and of those among them whose VM the agent runs.
+	// They may be called only once AwaitReady has succeeded.
+	Volumes, VMs func(prefix string) []string
+	AwaitReady   func(context.Context) error
+	Health       *health.Registry
+	Log          *slog.Logger
 }
 
 type callerKey struct{}
@@ -56,7 +62,7 @@ func (s Server) Start() (stop func(context.Context)) {
 		return func(context.Context) {}
 	}
 	web := &http.Server{
-		Handler: s.authenticating(s.Handler(connect.UnaryInterceptorFunc(authorising))), MaxHeaderBytes: maxHeader,
+		Handler: s.authenticating(s.Handler(connect.UnaryInterceptorFunc(newTenants(s).authorising))), MaxHeaderBytes: maxHeader,
 		ReadHeaderTimeout: requestTimeout, IdleTimeout: idleTimeout, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -105,12 +111,17 @@ func (s Server) authenticating(next http.Handler) http.Handler {
 	})
 }
 
-func authorising(call connect.UnaryFunc) connect.UnaryFunc {
+func (t *tenants) authorising(call connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		who := ctx.Value(callerKey{}).(caller)
 		if err := who.allow(req.Any()); err != nil {
 			return nil, err
 		}
+		done, err := t.admit(ctx, who, req.Any())
+		if err != nil {
+			return nil, err
+		}
+		defer done()
 		resp, err := call(ctx, req)
 		if err != nil {
 			return nil, err
