@@ -49,6 +49,9 @@ agents:
   stateDirectory: /var/lib/tidemark-agent
   # Hosts fetch from each other on this port of their own addresses, with mutual TLS. With 0, each fetches only from the store.
   peerPort: 7410
+  # Schedulers call the agents on this port of the hosts' own addresses, as in docs/how-to/fleet.md. It is off because it
+  # opens a port of a privileged pod. Set it, as to 7402, unless a pod of yours manages each host's VMs. See journal/remote-agents.md.
+  port: 0
   # Further flags of `tidemark agent`.
   flags: []
   # Set no limit on memory, since the VMs' shared pages count against the agent.
@@ -61,6 +64,34 @@ agents:
   graceSeconds: 86400
   tolerations:
     - operator: Exists
+
+# With these, the agents start VMs. Those run in one pod on each host, which no upgrade restarts.
+vms:
+  # The text of the list in docs/how-to/machines.md. Give it with --set-file.
+  machines: ""
+  # An image that has /usr/bin/tidemark, /bin/sh, and the programs and kernels that the list names.
+  image: ""
+  # How many hosts get such a pod.
+  hosts: 1
+  # These are for all of a host's VMs together.
+  resources: {}
+  # How long a pod that is evicted may take to save its sandboxes.
+  graceSeconds: 600
+  tolerations: []
+
+mirror:
+  # A Secret that has the mirror.toml of docs/how-to/mirror.md. With it, the chart keeps that mirror up to date.
+  secret: ""
+  count: 2
+  resources:
+    requests: {cpu: "1", memory: 1Gi}
+  serviceAccountAnnotations: {}
+
+# This is for a release whose `store` is a mirror. With "drill" it runs no nodes, and proves the mirror whole each day.
+# "promote" ENDS THE MIRROR, and starts the nodes on it.
+secondSite: ""
+# The time to which a promotion goes back, if not to the last.
+promoteTo: ""
 
 metrics:
   # A Secret whose `key` is from `tidemark api-key create prometheus --metrics`. With it, the chart makes a PodMonitor.

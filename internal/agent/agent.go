@@ -110,8 +110,12 @@ type Options struct {
 	// MachinesFile lists the VMs that the agent may start. With none, it starts no VM.
 	//
 	// A scheduler then needs no daemon of its own on the host. It is off because only the operator knows
-	// the host's VMMs and kernels. Set it wherever the agent runs outside a container. See journal/starting-vms.md.
+	// the host's VMMs and kernels. Set it wherever a scheduler is to start VMs. See journal/starting-vms.md.
 	MachinesFile string
+	// UseLauncher has `tidemark agent launch` start those VMs, so that they belong to its container and outlive the agent's.
+	//
+	// It is off because it takes a second process. Set it if the agent runs in a container. See journal/kubernetes.md.
+	UseLauncher bool
 	// Remote says where the agent also serves callers on other machines. With no address, it serves none.
 	//
 	// One scheduler can then drive a fleet. It is off because it opens a port of a daemon that runs as root.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -25,7 +24,11 @@ type starter struct {
 }
 
 func newStarter(a *agent) *starter {
-	return &starter{a: a, processes: machine.Processes{Dir: filepath.Join(a.State, "machines")}}
+	s := &starter{a: a, processes: machine.Processes{Dir: filepath.Join(a.State, "machines")}}
+	if a.UseLauncher {
+		s.processes.Launcher = machine.LauncherSocket(a.State)
+	}
+	return s
 }
 
 func (s *starter) StartVm(ctx context.Context, req *api.StartVmRequest) (*api.StartVmResponse, error) {
@@ -74,12 +77,12 @@ func (s *starter) launch(ctx context.Context, req *api.StartVmRequest, m *machin
 	if err := s.checkStartable(ctx, v, m, req.Force); err != nil {
 		return nil, started, err
 	}
-	command, err := s.command(v, m, req.Force)
+	wrapper, command, err := s.command(v, m, req.Force)
 	if err != nil {
 		return nil, started, err
 	}
 	started = vm.Started{Machine: m.Name, Resumes: v.File(vmm.StateFile) != nil, Forced: req.Force}
-	err = s.processes.Start(machine.Launch{ID: v.ID(), Path: a.path(v), Files: m.Files, Command: command, Record: func(p vmm.Process) error {
+	err = s.processes.Start(machine.Launch{ID: v.ID(), Path: a.path(v), Files: m.Files, Wrapper: wrapper, Command: command, Record: func(p vmm.Process) error {
 		started.Process = p
 		return a.vms.AddStarted(v, started, func(running int) error { return m.Admit(v.Mapped().Size(), running) })
 	}})
@@ -120,29 +123,18 @@ func (s *starter) checkStartable(ctx context.Context, v *volume.Volume, m *machi
 	return checkResumable(ctx, v, "", force) // The VMM's release is checked once it is known.
 }
 
-func (s *starter) command(v *volume.Volume, m *machine.Machine, force bool) ([]string, error) {
-	program, err := m.Program()
-	if err != nil {
-		return nil, err
+func (s *starter) command(v *volume.Volume, m *machine.Machine, force bool) (wrapper, command []string, _ error) {
+	if m.VMM == machine.QEMU {
+		return []string{"volume", "qemu", "--agent", s.a.State, fmt.Sprint("--id=", v.ID()), fmt.Sprint("--force=", force), "--", v.Name()}, m.Command, nil
 	}
-	command := slices.Concat([]string{program}, m.Command[1:])
-	tidemark, err := os.Executable()
-	if err != nil {
-		return nil, err
+	socket := s.processes.Socket(v.ID())
+	if excess := len(socket) - MaxSocketPath; excess > 0 {
+		return nil, nil, fmt.Errorf("a socket does not fit in %s; give the agent a --state that is %d characters shorter", s.a.State, excess)
 	}
-	if m.VMM == machine.Firecracker {
-		socket := s.processes.Socket(v.ID())
-		if excess := len(socket) - MaxSocketPath; excess > 0 {
-			return nil, fmt.Errorf("a socket does not fit in %s; give the agent a --state that is %d characters shorter", s.a.State, excess)
-		}
-		command = append(command, "--api-sock", socket)
-		if m.Unconfined {
-			return command, nil
-		}
-		return slices.Concat([]string{tidemark, "volume", "confine"}, s.processes.Places(v.ID(), s.a.path(v)), m.Writable, []string{"--"}, command), nil
+	if !m.Unconfined {
+		wrapper = slices.Concat([]string{"volume", "confine"}, s.processes.Places(v.ID(), s.a.path(v)), m.Writable, []string{"--"})
 	}
-	launcher := []string{tidemark, "volume", "qemu", "--agent", s.a.State, fmt.Sprint("--id=", v.ID()), fmt.Sprint("--force=", force)}
-	return slices.Concat(launcher, []string{"--", v.Name()}, command), nil
+	return wrapper, slices.Concat(m.Command, []string{"--api-sock", socket}), nil
 }
 
 // bringUp waits until a new VMM runs its VM. If it never will, it is killed, and the call may be repeated.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // countingGuest is a firmware that echoes its console. It turns "ask" into "answer", and each # into the next digit of a count in its memory.
@@ -292,4 +294,32 @@ func TestACallerThatKeepsGivingUpOnAStartKillsNoVMM(t *testing.T) {
 	}
 	h.wantStart("vm", false)
 	h.wantAnswer("vm", "", "#", "1")
+}
+
+func TestALauncherStartsTheVMsOfAnAgentInAContainer(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost("--machines", w.listMachines(), "--launcher").endVMs()
+	h.start()
+	h.create("vm", smallVM)
+	if _, err := h.tryStart("vm", "counter"); !strings.Contains(fmt.Sprint(err), "agent launch") {
+		t.Fatalf("with no launcher, a start gave %v", err)
+	}
+	launcher := exec.Command(localtest.Binary(t), "agent", "launch", "--state", h.State)
+	w.check(launcher.Start())
+	defer func() { _, _ = launcher.Process.Kill(), launcher.Wait() }() // it has no result
+	w.eventually("the launcher has started the VM", func() bool { return errorOf(h.tryStart("vm", "counter")) == nil })
+	h.wantAnswer("vm", "", "#", "1")
+	process, err := procfs.NewProc(h.startedVMM("vm").PID)
+	w.check(err)
+	if stat, _ := process.Stat(); stat.PPID != launcher.Process.Pid {
+		t.Errorf("the VMM's parent is %d, and the launcher is %d", stat.PPID, launcher.Process.Pid)
+	}
+	h.KillServer()
+	h.open("fork", h.checkpoint("vm"))
+	if _, err := h.tryStart("fork", "faulty"); !strings.Contains(fmt.Sprint(err), "nonesuch") {
+		t.Errorf("a start that fails gave %v", err)
+	}
+	h.wantStart("fork", true)
+	h.wantAnswer("fork", "", "#", "2")
+	h.wantAnswer("vm", "", "#", "2")
 }

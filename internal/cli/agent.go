@@ -68,6 +68,7 @@ func init() {
 	flags.Var((*byteSize)(&f.Peers.Rate), "peer-rate", "the most that is sent to other hosts each second")
 	flags.StringVar(&f.Peers.Zone, "zone", "", "fetch first from the other hosts that give this `name`")
 	flags.StringVar(&f.MachinesFile, "machines", "", "a `file` that lists the VMs which the agent may start; see docs/how-to/machines.md")
+	flags.BoolVar(&f.UseLauncher, "launcher", false, "have \"agent launch\" start those VMs, so that they outlive the agent's container")
 	flags.StringVar(&f.Remote.Address, "listen", "", "also serve callers with an API key, over TLS at this `HOST:PORT`; see docs/how-to/fleet.md")
 	flags.IntVar(&f.Remote.TenantVolumes, "tenant-volumes", agentremote.DefaultTenantVolumes, "with --listen, how many volumes one namespace may have open")
 	flags.IntVar(&f.Remote.TenantVMs, "tenant-vms", agentremote.DefaultTenantVMs, "with --listen, how many VMs one namespace may run")

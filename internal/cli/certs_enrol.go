@@ -19,7 +19,7 @@ func certsServe() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Issue credentials to the pods of a Kubernetes cluster",
-		Long: `Serve runs in a pod that has the authority. It gives each pod of two service accounts a
+		Long: `Serve runs in a pod that has the authority. It gives each pod of some service accounts a
 credential for its own name, and logs that credential's ID. The Helm chart runs it;
 see docs/how-to/kubernetes.md.`,
 		Example: "  tidemark certs serve --name issuer.tm.svc --hosts tm:agent --nodes tm:node --node-domain nodes.tm.svc",
@@ -32,6 +32,7 @@ see docs/how-to/kubernetes.md.`,
 	name := flags.String("name", "", "the host `name` under which pods reach it")
 	flags.StringVar(&issuer.HostAccount, "hosts", "", "the agents' service account, as `NAMESPACE:NAME`")
 	flags.StringVar(&issuer.NodeAccount, "nodes", "", "the nodes' service account, as `NAMESPACE:NAME`")
+	flags.StringVar(&issuer.MirrorAccount, "mirrors", "", "the mirror's service account, as `NAMESPACE:NAME`")
 	flags.StringVar(&issuer.NodeDomain, "node-domain", "", "what follows a pod's name in a node's URL, such as its service's `name`")
 	for _, required := range []string{"name", "hosts", "nodes", "node-domain"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(required))

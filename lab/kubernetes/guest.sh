@@ -8,13 +8,14 @@ libraries() {
 	done
 }
 
-# make_image writes an archive with two tags of one image. It has the product where the Dockerfile puts it, and a shell.
+# make_image writes an archive with two tags of one image. It has the product where the Dockerfile puts it, a shell and QEMU.
 make_image() {
 	mkdir -p image/{bin,tmp,usr/bin} oci
 	cp "$debs/bin/busybox" image/bin/
 	for applet in sh sleep cat env kill pidof; do ln -s busybox "image/bin/$applet"; done
 	cp "$bin/tidemark" "$bin/kubernetes" image/usr/bin/
 	libraries image "$bin/tidemark" "$bin/kubernetes"
+	add_qemu image
 	tar -C image -cf oci/layer.tar .
 	layer=$(sha256sum <oci/layer.tar | cut -d' ' -f1)
 	echo '{"architecture": "amd64", "os": "linux", "config": {"Entrypoint": ["/usr/bin/tidemark"]}, "rootfs": {"type": "layers", "diff_ids": ["sha256:'"$layer"'"]}}' >oci/tidemark.json

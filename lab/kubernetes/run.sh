@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # run.sh BIN         lints the Helm chart, and checks what a real control plane makes of it.
-# run.sh BIN DEBS    also runs it on a kubelet in an emulated guest, and upgrades it under a process that has a volume mapped.
+# run.sh BIN DEBS    also runs it on a kubelet in an emulated guest, and upgrades it under a VM and a process that has a volume mapped.
+#                    It then promotes the chart's mirror.
 #
 # BIN has tidemark, tidemark-store and this directory's program. DEBS has the Makefile's packages, unpacked.
 # Helm, etcd and the programs of Kubernetes are on the path. Everything runs in namespaces of its own, with only loopback.
@@ -13,6 +14,7 @@ debs=${2:+$(realpath "$2")}
 gateway=198.18.9.1 # This is where the guest finds our loopback, and the first address of a service: the API server's.
 work=$(mktemp -d)
 cd "$work"
+source "$here/vms.sh"
 export HOME=$work KUBECONFIG=$work/kubeconfig PATH=$bin:$PATH:/usr/sbin:/sbin
 unset http_proxy https_proxy HTTP_PROXY HTTPS_PROXY
 
@@ -76,16 +78,21 @@ install_chart() {
 	kubectl create secret generic tidemark-authority --from-file certs/authority.key
 	kubectl create secret generic tidemark-master-key --from-file master.key
 	kubectl create secret generic bucket --from-literal access_key=test-access --from-literal secret_key=test-secret-test-secret
-	local values=(--set-file authority=certs/authority.crt --set "image=localhost/tidemark:1,store.url=http://$gateway:7400,store.bucket=tidemark,store.secret=bucket" "$@")
+	add_mirror_secret
+	write_machines
+	local values=(--set-file authority=certs/authority.crt --set "image=localhost/tidemark:1,store.url=http://$gateway:7400,store.bucket=tidemark,store.secret=bucket"
+		--set-file vms.machines=machines.toml --set "store.prefix=first,mirror.secret=mirror,vms.image=localhost/tidemark:1,agents.port=7402" "$@")
 	helm lint --strict --quiet "$chart" "${values[@]}" --set metrics.apiKeySecret=prometheus
-	helm template tidemark "$chart" "${values[@]}" | kubectl apply --dry-run=server --validate=strict -f - >/dev/null
+	for site in drill promote; do
+		helm template tidemark "$chart" "${values[@]}" --set secondSite=$site | kubectl apply --dry-run=server --validate=strict -f - >/dev/null
+	done
 	helm install tidemark "$chart" "${values[@]}" >helm.log
 	say "the chart is installed"
 }
 
 # add_disks stands in for a provisioner.
 add_disks() {
-	for disk in 0 1 2; do
+	for disk in 0 1 2 3 4 5; do
 		kubectl apply -f - >/dev/null <<-END
 			{"apiVersion": "v1", "kind": "PersistentVolume", "metadata": {"name": "disk$disk"},
 			 "spec": {"capacity": {"storage": "100Gi"}, "accessModes": ["ReadWriteOnce"], "hostPath": {"path": "/disks/$disk"}}}
@@ -109,14 +116,15 @@ is_placed() {
 check_placement() {
 	for zone in a b c; do add_machine "plain-$zone" "topology.kubernetes.io/zone=$zone"; done
 	for host in 1 2; do add_machine "vms-$host" topology.kubernetes.io/zone=a tidemark/host=true; done
-	install_chart
+	install_chart --set vms.hosts=2
 	await "each zone has a node, away from the VMs" is_placed node "plain-a plain-b plain-c"
 	await "each host has an agent" is_placed agent "vms-1 vms-2"
+	await "each host has a pod for its VMs" is_placed vms "vms-1 vms-2"
 	# Kubernetes warns of each pod that this level would refuse.
 	kubectl label --dry-run=server namespace tidemark pod-security.kubernetes.io/enforce=restricted >warnings.txt 2>&1
 	grep -q 'Warning: tidemark-agent' warnings.txt
-	if grep -E 'Warning: tidemark-([0-9]|issuer)' warnings.txt; then exit 1; fi
-	say "only the agents are privileged"
+	if grep -E 'Warning: tidemark-([0-9]|issuer|mirror)' warnings.txt; then exit 1; fi
+	say "only the agents and the VMs' pods are privileged"
 }
 
 on_node() { kubectl exec tidemark-0 -c node -- "$@"; }
@@ -147,6 +155,9 @@ start_sandbox() {
 	template=$(on_node env TIDEMARK_STATE=/tmp/commands tidemark push --namespace acme memory=/tmp/template disk=/tmp/template)
 	sandbox=$(as_scheduler sandbox create acme/box "$template" --json | jq -r .id)
 	open_sandbox vm
+	on_node sh -c 'busybox truncate -s 16M /tmp/zeros'
+	start_counter --new-sandbox acme/counter --from "$(on_node env TIDEMARK_STATE=/tmp/commands tidemark push --namespace acme memory=/tmp/zeros disk=/tmp/template)"
+	want_count 1 "its start"
 	kubectl apply -f - >/dev/null <<-END
 		apiVersion: v1
 		kind: Pod
@@ -171,7 +182,7 @@ check_running() {
 	start_store
 	kubernetes dns 127.0.0.1:53 >dns.log 2>&1 &
 	await "the guest has joined" kubectl label node machine1 tidemark/host=true topology.kubernetes.io/zone=zone-a
-	install_chart --set shareMachines=true,nodes.resources=null,agents.resources=null,nodes.settings.CACHE_MIB=32,nodes.settings.BALLAST_MIB=1,nodes.settings.SHARDS=1
+	install_chart --set shareMachines=true,nodes.resources=null,agents.resources=null,mirror.resources=null,mirror.count=1,nodes.settings.CACHE_MIB=32,nodes.settings.BALLAST_MIB=1,nodes.settings.SHARDS=1
 	await "all is well" on_node tidemark status
 	grep -q zone-a await.log
 	await "the agent answers" has_one_agent_but none
@@ -183,16 +194,19 @@ check_running() {
 	await "the agent is upgraded" has_one_agent_but "$old"
 	await "the nodes are upgraded" kubectl rollout status statefulset tidemark --watch --timeout 10s
 	want_vm_alive "an upgrade"
+	want_count 2 "an upgrade"
 
 	old=$(agent_pod)
 	kubectl delete "$old" --wait=false >/dev/null
 	await "the agent's pod is replaced" has_one_agent_but "$old"
 	want_vm_alive "the deletion of the agent's pod"
+	want_count 3 "that"
 
 	# shellcheck disable=SC2016 # The guest expands this. The command dies with the container.
 	on_agent sh -c 'for pid in $(pidof tidemark); do ! busybox grep -q -e --take-over /proc/$pid/cmdline || both="$both $pid"; done; kill -9 $both' || true
 	await "the agent's container has restarted" kubectl wait "$(agent_pod)" --for jsonpath='{.status.containerStatuses[0].restartCount}'=1 --timeout 10s
 	want_vm_alive "a kill of both of the agent's processes"
+	want_count 4 "that"
 
 	kubectl delete pod vm >/dev/null
 	on_agent tidemark volume checkpoint vm --as-is >/dev/null
@@ -200,7 +214,10 @@ check_running() {
 	open_sandbox again
 	[ "$(on_agent cat /run/tidemark/volumes/again/note)" = unsaved ]
 	await "the sandbox has its write after a resume, and all is well" on_node tidemark status
+	on_agent tidemark volume close again >/dev/null
+	check_drain_of_vms
 	check_drain
+	check_promotion
 }
 
 host_is() { on_node tidemark holders machine1 | grep -w "$1"; }
@@ -208,7 +225,6 @@ host_is() { on_node tidemark holders machine1 | grep -w "$1"; }
 # check_drain evicts a pod that has the guide's hook, and then takes the empty host away.
 check_drain() {
 	# This pod has no VMM to capture, so its sandbox has no memory.
-	on_agent tidemark volume close again >/dev/null
 	local template
 	template=$(on_node sh -c 'echo disk >/tmp/disk && TIDEMARK_STATE=/tmp/commands tidemark push --namespace acme disk=/tmp/disk')
 	sandbox=$(as_scheduler sandbox create acme/disks "$template" --json | jq -r .id)

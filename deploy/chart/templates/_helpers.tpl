@@ -80,3 +80,26 @@ affinity:
 - name: enrolled
   emptyDir: {medium: Memory}
 {{- end }}
+
+{{/* These are the variables that all nodes have in common. */}}
+{{- define "tidemark.nodeSettings" -}}
+- {name: TIDEMARK_SERVE_LISTEN, value: ":7401"}
+- {name: TIDEMARK_SERVE_FOUNDERS, value: {{ include "tidemark.founders" . | quote }}}
+- {name: TIDEMARK_SERVE_DIR, value: /var/lib/tidemark/node}
+- {name: TIDEMARK_SERVE_CREDENTIAL, value: /run/enrolled/credential.pem}
+- {name: TIDEMARK_SERVE_MASTER_KEY, value: /run/master-key/master.key}
+{{- range $key, $value := omit .Values.store "secret" }}
+{{- if $value }}
+- {name: TIDEMARK_SERVE_STORE_{{ upper $key }}, value: {{ quote $value }}}
+{{- end }}
+{{- end }}
+{{- if .Values.store.secret }}
+{{- range list "access_key" "secret_key" }}
+- name: TIDEMARK_SERVE_STORE_{{ upper . }}
+  valueFrom: {secretKeyRef: {name: {{ $.Values.store.secret | quote }}, key: {{ . }}}}
+{{- end }}
+{{- end }}
+{{- range $key, $value := .Values.nodes.settings }}
+- {name: TIDEMARK_SERVE_{{ $key }}, value: {{ ternary $value (toJson $value) (kindIs "string" $value) | quote }}}
+{{- end }}
+{{- end }}

@@ -65,6 +65,13 @@ spec:
             {{- if .Values.agents.peerPort }}
             - --peer-address=[$(HOST_IP)]:{{ int .Values.agents.peerPort }}
             {{- end }}
+            {{- if .Values.agents.port }}
+            - --listen=[$(HOST_IP)]:{{ int .Values.agents.port }}
+            {{- end }}
+            {{- if .Values.vms.machines }}
+            - --machines=/etc/tidemark/machines.toml
+            - --launcher
+            {{- end }}
             {{- range .Values.agents.flags }}
             - {{ quote . }}
             {{- end }}
@@ -85,6 +92,9 @@ spec:
             - {name: state, mountPath: {{ quote $state }}}
             - {name: machine-id, mountPath: /etc/machine-id, readOnly: true}
             - {name: enrolled, mountPath: /run/enrolled, readOnly: true}
+            {{- if .Values.vms.machines }}
+            - {name: machines, mountPath: /etc/tidemark, readOnly: true}
+            {{- end }}
       volumes:
         {{- include "tidemark.enrolVolumes" . | nindent 8 }}
         - name: run
@@ -93,3 +103,7 @@ spec:
           hostPath: {path: {{ quote $state }}, type: DirectoryOrCreate}
         - name: machine-id
           hostPath: {path: /etc/machine-id, type: File}
+        {{- if .Values.vms.machines }}
+        - name: machines
+          configMap: {name: {{ .Release.Name }}-machines}
+        {{- end }}

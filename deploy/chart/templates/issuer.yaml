@@ -67,6 +67,7 @@ spec:
             - --name={{ include "tidemark.issuerName" . }}
             - --hosts={{ .Release.Namespace }}:{{ .Release.Name }}-agent
             - --nodes={{ .Release.Namespace }}:{{ .Release.Name }}-node
+            - --mirrors={{ .Release.Namespace }}:{{ .Release.Name }}-mirror
             - --node-domain={{ include "tidemark.nodeDomain" . }}
           ports: [{name: https, containerPort: 7403}]
           resources:

@@ -35,7 +35,7 @@ metadata:
   name: {{ .Release.Name }}
 spec:
   serviceName: {{ .Release.Name }}
-  replicas: {{ .Values.nodes.count }}
+  replicas: {{ ternary 0 (int .Values.nodes.count) (eq .Values.secondSite "drill") }}
   podManagementPolicy: Parallel
   selector:
     matchLabels: {{- $labels | nindent 6 }}
@@ -61,25 +61,7 @@ spec:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - {name: TIDEMARK_SERVE_URL, value: "https://$(POD).{{ include "tidemark.nodeDomain" . }}:7401"}
-            - {name: TIDEMARK_SERVE_LISTEN, value: ":7401"}
-            - {name: TIDEMARK_SERVE_FOUNDERS, value: {{ include "tidemark.founders" . | quote }}}
-            - {name: TIDEMARK_SERVE_DIR, value: /var/lib/tidemark/node}
-            - {name: TIDEMARK_SERVE_CREDENTIAL, value: /run/enrolled/credential.pem}
-            - {name: TIDEMARK_SERVE_MASTER_KEY, value: /run/master-key/master.key}
-            {{- range $key, $value := omit .Values.store "secret" }}
-            {{- if $value }}
-            - {name: TIDEMARK_SERVE_STORE_{{ upper $key }}, value: {{ quote $value }}}
-            {{- end }}
-            {{- end }}
-            {{- if .Values.store.secret }}
-            {{- range list "access_key" "secret_key" }}
-            - name: TIDEMARK_SERVE_STORE_{{ upper . }}
-              valueFrom: {secretKeyRef: {name: {{ $.Values.store.secret | quote }}, key: {{ . }}}}
-            {{- end }}
-            {{- end }}
-            {{- range $key, $value := .Values.nodes.settings }}
-            - {name: TIDEMARK_SERVE_{{ $key }}, value: {{ ternary $value (toJson $value) (kindIs "string" $value) | quote }}}
-            {{- end }}
+            {{- include "tidemark.nodeSettings" . | nindent 12 }}
             # These are for the commands that are run in the pod.
             - {name: TIDEMARK_NODE, value: $(TIDEMARK_SERVE_URL)}
             - {name: TIDEMARK_CREDENTIAL, value: /run/enrolled/credential.pem}

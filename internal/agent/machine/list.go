@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -142,13 +141,4 @@ func (m *Machine) Admit(memoryBytes int64, running int) error {
 		return api.Errorf(api.QuotaExceeded, "this host runs %d VMs of machine %s, which is its max_vms; stop one, or use another host", running, m.Name)
 	}
 	return nil
-}
-
-// Program looks the VMM's program up. That waits until a VM starts, so that a missing one keeps no server from serving the others.
-func (m *Machine) Program() (string, error) {
-	program, err := exec.LookPath(m.Command[0])
-	if err != nil {
-		return "", fmt.Errorf("machine %s: %w", m.Name, err)
-	}
-	return filepath.Abs(program)
 }

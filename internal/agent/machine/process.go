@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -23,6 +25,8 @@ import (
 type Processes struct {
 	// Dir has a directory for each.
 	Dir string
+	// Launcher is "", or the socket of the Launcher whose children they are to be.
+	Launcher string
 
 	consoles sync.Map
 }
@@ -41,11 +45,14 @@ type Launch struct {
 	ID   uint64
 	Path string
 	// Files are as in Machine.
-	Files   []string
-	Command []string
+	Files []string
+	// Command is the VMM's. With a Wrapper, it follows those as the arguments of Tidemark's own program.
+	Wrapper, Command []string
 	// Record must store which process it is. The command runs only after that has succeeded.
 	Record func(vmm.Process) error
 }
+
+const workDir = "work"
 
 // gate runs its arguments once a line has come on descriptor 3. If the server dies first, no VMM runs that no record names.
 const gate = `read -r _ <&3 && exec "$@" 3<&-`
@@ -57,7 +64,7 @@ func (p *Processes) Start(l Launch) error {
 	}
 	// Unlike the volume's directory, this one can have sockets and logs. Nor can a child of the server
 	// enter the mount before it has run its program, since the server may have to answer.
-	work := filepath.Join(p.dir(l.ID), "work")
+	work := filepath.Join(p.dir(l.ID), workDir)
 	if err := os.MkdirAll(work, 0o700); err != nil {
 		return err
 	}
@@ -66,41 +73,93 @@ func (p *Processes) Start(l Launch) error {
 			return err
 		}
 	}
-	input, output, err := makePipes(p.dir(l.ID))
+	o := order{Dir: p.dir(l.ID), Cache: p.Dir + ".cache", ID: l.ID, Wrapper: l.Wrapper, Command: l.Command}
+	start := o.startHere
+	if p.Launcher != "" {
+		start = func() (child, error) { return o.sendTo(p.Launcher) }
+	}
+	c, err := start()
 	if err != nil {
 		return err
 	}
-	defer input.Close()
-	defer output.Close()
-	waiting, opening, err := os.Pipe()
-	if err != nil {
+	defer c.gate.Close()
+	if err := p.openConsole(l.ID, c.reap); err != nil {
+		go c.reap()
 		return err
 	}
-	defer waiting.Close()
-	defer opening.Close()
-	cmd := exec.Command("/bin/sh", append([]string{"-c", gate, "vmm"}, l.Command...)...)
-	cmd.Dir = work
-	// The agent's own variables may have secrets.
-	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "XDG_CACHE_HOME=" + p.Dir + ".cache", fmt.Sprint("TIDEMARK_VOLUME_ID=", l.ID)}
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, output, output
-	cmd.ExtraFiles = []*os.File{waiting}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := startUnfavoured(cmd); err != nil {
-		return err
-	}
-	reap := func() { _ = cmd.Wait() } // what the VMM has printed says more
-	if err := p.openConsole(l.ID, reap); err != nil {
-		go reap()
-		return err
-	}
-	process, err := vmm.Identify(cmd.Process.Pid)
+	process, err := vmm.Identify(c.pid)
 	if err == nil {
 		err = l.Record(process)
 	}
 	if err == nil {
-		_, err = opening.WriteString("\n")
+		_, err = io.WriteString(c.gate, "\n")
 	}
 	return err
+}
+
+// An order is what it takes to start a VMM, in this process or in a Launcher.
+type order struct {
+	Dir, Cache       string
+	ID               uint64
+	Wrapper, Command []string
+}
+
+// A child is a VMM that waits for a line at its gate.
+type child struct {
+	pid  int
+	gate io.WriteCloser
+	reap func()
+}
+
+func (o order) startHere() (child, error) {
+	waiting, opening, err := os.Pipe()
+	if err != nil {
+		return child{}, err
+	}
+	defer waiting.Close()
+	c, err := o.start(waiting)
+	if err != nil {
+		return child{}, errors.Join(err, opening.Close())
+	}
+	c.gate = opening
+	return c, nil
+}
+
+// start looks the VMM's program up only now, so that a missing one keeps no server from serving the others.
+func (o order) start(waiting *os.File) (child, error) {
+	program, err := exec.LookPath(o.Command[0])
+	if err == nil {
+		program, err = filepath.Abs(program)
+	}
+	if err != nil {
+		return child{}, fmt.Errorf("the machine's command: %w", err)
+	}
+	command := slices.Concat([]string{program}, o.Command[1:])
+	if o.Wrapper != nil {
+		tidemark, err := os.Executable()
+		if err != nil {
+			return child{}, err
+		}
+		command = slices.Concat([]string{tidemark}, o.Wrapper, command)
+	}
+	input, output, err := makePipes(o.Dir)
+	if err != nil {
+		return child{}, err
+	}
+	defer input.Close()
+	defer output.Close()
+
+	cmd := exec.Command("/bin/sh", append([]string{"-c", gate, "vmm"}, command...)...)
+	cmd.Dir = filepath.Join(o.Dir, workDir)
+	// The agent's own variables may have secrets.
+	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "XDG_CACHE_HOME=" + o.Cache, fmt.Sprint("TIDEMARK_VOLUME_ID=", o.ID)}
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, output, output
+	cmd.ExtraFiles = []*os.File{waiting}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := startUnfavoured(cmd); err != nil {
+		return child{}, err
+	}
+	return child{pid: cmd.Process.Pid, reap: func() { _ = cmd.Wait() }}, nil // what the VMM has printed says more
 }
 
 // startUnfavoured starts a process without the agent's priority, and without its protection from the OOM killer.

@@ -38,14 +38,14 @@ type Enrolment struct {
 	Zone string `json:"zone,omitempty"`
 }
 
-// An Issuer makes credentials for the pods of two service accounts.
+// An Issuer makes credentials for the pods of some service accounts.
 type Issuer struct {
 	// Authority is the directory from certs.Init.
 	Authority  string
 	Kubernetes *Kubernetes
 	// These accounts are written as NAMESPACE:NAME. A host's credential is for the name of its pod's machine.
-	// A node's is for its pod's name, a dot and NodeDomain.
-	HostAccount, NodeAccount, NodeDomain string
+	// A node's is for its pod's name, a dot and NodeDomain. MirrorAccount may be "".
+	HostAccount, NodeAccount, MirrorAccount, NodeDomain string
 	// Log gets the only record of each credential's ID.
 	Log *slog.Logger
 }
@@ -103,8 +103,10 @@ func (i *Issuer) enrol(ctx context.Context, token string) (enrolment Enrolment, 
 	case i.NodeAccount:
 		order = certs.Order{Role: certs.Node, Name: pod.name + "." + i.NodeDomain}
 		enrolment.Zone, err = i.Kubernetes.zoneOf(ctx, pod.machine)
+	case i.MirrorAccount: // No pod's account is "".
+		order = certs.Order{Role: certs.Mirror, Name: pod.name}
 	default:
-		err = fmt.Errorf("%w: the service account %s is neither the hosts' nor the nodes'", ErrRefused, pod.account)
+		err = fmt.Errorf("%w: the service account %s is not the hosts', the nodes' or the mirror's", ErrRefused, pod.account)
 	}
 	if err != nil {
 		return Enrolment{}, err
