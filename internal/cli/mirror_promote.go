@@ -32,7 +32,7 @@ The repository goes BACK to %v, which is %v ago. All that was done since is lost
 The mirror ends, and cannot be resumed. The first site is not changed, so keep its hosts
 and its users away from it, or their work will be in only one of the two.`
 
-const afterPromotion = `The cluster serves the repository, and deletes nothing yet. Go on with docs/how-to/mirror.md.`
+const afterPromotion = `The cluster serves the repository. It deletes nothing before tidemark gc resume --restored, so go on with docs/how-to/mirror.md.`
 
 // A secondSite is a mirror's buckets, as the file of a node that would run on them names them.
 type secondSite struct {

@@ -105,6 +105,8 @@ func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
 }
 
 func (r *remote) shardTable(status *api.GetStatusResponse) (troubles []error) {
+	var pauses []string
+	paused := map[string][]int{} // A salvage pauses all shards for one reason.
 	r.row("")
 	r.heading("SHARD", "LEADER", "SNAPSHOTS", "HOLDS", "LAYERS", "LIVE", "RECLAIMED", "BACKLOG", "OLDEST GARBAGE", "LOG LAG", "NEWEST BASE", "MODE")
 	for id, s := range status.Shards {
@@ -116,13 +118,23 @@ func (r *remote) shardTable(status *api.GetStatusResponse) (troubles []error) {
 		}
 		troubles = append(troubles, problemsOf(fmt.Sprint("shard ", id), c.Problems)...)
 		if c.Paused != "" {
-			troubles = append(troubles, fmt.Errorf("shard %d: deletion is paused: %s", id, c.Paused))
+			if paused[c.Paused] == nil {
+				pauses = append(pauses, c.Paused)
+			}
+			paused[c.Paused] = append(paused[c.Paused], id)
 		}
 		oldest := time.Duration(c.OldestGarbageMs) * time.Millisecond
 		log := c.Ownership.GetLog()
 		lag := time.Duration(log.GetLagMs()) * time.Millisecond
 		r.row(id, cmp.Or(s.Leader, "-"), c.Snapshots, c.Holds, c.Layers, byteCount(c.Bytes), byteCount(c.DeletedBytes), c.Proposed+c.Condemned, oldest,
 			lag, newestBase(log), modeName(c.Mode))
+	}
+	for _, why := range pauses {
+		others := ""
+		if count := len(paused[why]) - 1; count > 0 {
+			others = fmt.Sprintf(" (and on %d more)", count)
+		}
+		troubles = append(troubles, fmt.Errorf("shard %d: deletion is paused: %s%s", paused[why][0], why, others))
 	}
 	return troubles
 }

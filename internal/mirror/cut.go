@@ -123,7 +123,7 @@ func (c *Copy) Shards() int { return len(c.chains) }
 
 // Load gives apply a shard's rows at the cut, as bucketlog.Archive.Load does.
 func (c *Copy) Load(ctx context.Context, archive bucketlog.Archive, apply bucketlog.Apply) error {
-	const partsAtOnce, pagesAtOnce = 8, 64
+	const partsAtOnce, pagesAtOnce = 2, 16 // for each of several shards
 	chain := c.chains[archive.Shard]
 	var base []string
 	for part := range int(chain.Parts) {

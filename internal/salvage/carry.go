@@ -76,7 +76,7 @@ func (r *run) finish(ctx context.Context) (at time.Time, _ error) {
 		}
 	}
 	r.Progress("looking for missing layers")
-	if err := onEach(ctx, r.shards, r.compareWithBucket); err != nil {
+	if err := onEach(ctx, r.shards, lightShardsAtOnce, r.compareWithBucket); err != nil {
 		return at, err
 	}
 	r.Progress("making the shards agree")
@@ -86,7 +86,7 @@ func (r *run) finish(ctx context.Context) (at time.Time, _ error) {
 		return at, err
 	}
 	r.Progress("writing the new logs")
-	err = onEach(ctx, r.shards, func(ctx context.Context, s *shard) error { return r.writeLog(ctx, s, records[s.id], at) })
+	err = onEach(ctx, r.shards, lightShardsAtOnce, func(ctx context.Context, s *shard) error { return r.writeLog(ctx, s, records[s.id], at) })
 	if err != nil {
 		return at, err
 	}
@@ -100,7 +100,7 @@ func (r *run) checkBuckets(ctx context.Context) error {
 
 func (r *run) fenceAll(ctx context.Context) error {
 	changed := make([]bool, len(r.shards))
-	err := onEach(ctx, r.shards, func(ctx context.Context, s *shard) (err error) {
+	err := onEach(ctx, r.shards, lightShardsAtOnce, func(ctx context.Context, s *shard) (err error) {
 		changed[s.id], err = r.fence(ctx, s)
 		return err
 	})

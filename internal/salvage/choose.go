@@ -94,11 +94,11 @@ func (p *Plan) findLatest(ctx context.Context, s *shard, wanted func(key []byte)
 
 // choose reads the rows with which a shard is to start.
 func (p *Plan) choose(ctx context.Context, s *shard) (err error) {
-	p.Progress(fmt.Sprintf("reading shard %d", s.id))
 	s.chosen, s.newest, s.superseded, s.ends, s.account = nil, nil, nil, nil, nil
 	if p.Mirror != nil {
 		return p.chooseMirrored(ctx, s)
 	}
+	p.Progress(fmt.Sprintf("reading shard %d", s.id))
 	s.sayDamage(p.diskDamage[s.id])
 	if p.To.IsZero() {
 		err = p.chooseLatest(ctx, s)

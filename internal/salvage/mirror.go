@@ -34,7 +34,8 @@ func (p *Plan) readMirror(ctx context.Context) error {
 	for id := range ids.Shard(p.Mirror.Shards()) {
 		p.shards = append(p.shards, &shard{id: id})
 	}
-	return onEach(ctx, p.shards, func(ctx context.Context, s *shard) (err error) {
+	p.Progress("reading the catalog")
+	return onEach(ctx, p.shards, lightShardsAtOnce, func(ctx context.Context, s *shard) (err error) {
 		if s.seen, err = p.Store.ReadRecords(ctx, s.id); err != nil {
 			return err
 		}
@@ -64,7 +65,7 @@ type Drill struct {
 func (p *Plan) Rehearse(ctx context.Context, absent func(context.Context, []schema.Layer) ([]schema.Layer, error)) (Drill, error) {
 	var snapshots, layers, bytes, lacking atomic.Int64
 	p.Progress("looking for every layer")
-	err := onEach(ctx, p.shards, func(ctx context.Context, s *shard) error {
+	err := onEach(ctx, p.shards, lightShardsAtOnce, func(ctx context.Context, s *shard) error {
 		snapshots.Add(s.chosen.state().Counts.Snapshots)
 		s.absent, s.firstSerial = p.space.NewTable(), s.beyondFirstSite()
 		return eachSealed(s, func(sealed []schema.Layer) error {

@@ -48,7 +48,7 @@ func (p *Plan) checkStopped(ctx context.Context) error {
 			return fmt.Errorf("node %q has just answered through this bucket, so %w", node, ErrRunning)
 		}
 	}
-	return onEach(ctx, p.shards, func(ctx context.Context, s *shard) error {
+	return onEach(ctx, p.shards, lightShardsAtOnce, func(ctx context.Context, s *shard) error {
 		now, err := p.Store.ReadRecords(ctx, s.id)
 		if err == nil && !sameRecords(now, s.seen) {
 			err = fmt.Errorf("shard %d has just written to this bucket, so %w", s.id, ErrRunning)

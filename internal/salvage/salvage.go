@@ -29,8 +29,8 @@ import (
 // ErrOptions wraps a mistake in the Options.
 var ErrOptions = errors.New("the salvage cannot begin")
 
-// shardsAtOnce bounds the memory, since each shard has a few parts of a base in hand.
-const shardsAtOnce = 4
+// shardsAtOnce bounds the memory where each shard has a few parts of a base in hand. The other steps mostly wait for the store.
+const shardsAtOnce, lightShardsAtOnce = 4, 16
 
 // Options say what to salvage, and for which cluster.
 type Options struct {
@@ -150,7 +150,7 @@ func (p *Plan) read(ctx context.Context) (err error) {
 	if p.Node.Shards < len(p.shards) {
 		return fmt.Errorf("%w: the repository has had %d shards; set shards to at least %[2]d in every node's file", ErrOptions, len(p.shards))
 	}
-	if err := onEach(ctx, p.shards[1:], p.choose); err != nil {
+	if err := onEach(ctx, p.shards[1:], shardsAtOnce, p.choose); err != nil {
 		return err
 	}
 	if err := p.checkOlderSnapshots(ctx); err != nil {
@@ -216,9 +216,9 @@ func (p *Plan) CanBeUndone() bool {
 	return !slices.ContainsFunc(p.shards, func(s *shard) bool { return !s.latest().Whole })
 }
 
-func onEach(ctx context.Context, shards []*shard, do func(context.Context, *shard) error) error {
+func onEach(ctx context.Context, shards []*shard, atOnce int, do func(context.Context, *shard) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(shardsAtOnce)
+	group.SetLimit(atOnce)
 	for _, s := range shards {
 		group.Go(func() error { return do(ctx, s) })
 	}

@@ -79,7 +79,7 @@ install_chart() {
 	kubectl create secret generic tidemark-master-key --from-file master.key
 	kubectl create secret generic bucket --from-literal access_key=test-access --from-literal secret_key=test-secret-test-secret
 	add_mirror_secret
-	write_machines
+	write_machines /firmware
 	local values=(--set-file authority=certs/authority.crt --set "image=localhost/tidemark:1,store.url=http://$gateway:7400,store.bucket=tidemark,store.secret=bucket"
 		--set-file vms.machines=machines.toml --set "store.prefix=first,mirror.secret=mirror,vms.image=localhost/tidemark:1,agents.port=7402" "$@")
 	helm lint --strict --quiet "$chart" "${values[@]}" --set metrics.apiKeySecret=prometheus

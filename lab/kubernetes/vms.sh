@@ -1,25 +1,31 @@
 # shellcheck shell=bash
 # This part of run.sh has a scheduler start a VM through the chart's agent, and promotes the chart's mirror.
 
-# add_qemu DIR gives an image a QEMU, and the firmware of internal/agent's tests, which answers each # with the next digit of a count.
+# add_qemu DIR gives an image a QEMU and a firmware.
 add_qemu() {
 	local qemu modules=(/usr/lib/x86_64-linux-gnu/qemu/accel-tcg-x86_64.so)
 	qemu=$(command -v qemu-system-x86_64)
 	cp -L --parents "$qemu" "${modules[@]}" /usr/share/qemu/kvmvapic.bin "$1"
 	libraries "$1" "$qemu"
-	python3 - "$1/firmware" <<-END
+	write_firmware "$1/firmware"
+}
+
+# write_firmware FILE writes the guest of internal/agent's tests, which answers each # with the next digit of a count.
+write_firmware() {
+	python3 - "$1" <<-END
 		import sys
 		code = bytes.fromhex("bafd03eca80174fb baf803ec 3c237509fe060010a000100430 3c737502b06e 3c6b750bb073eeb077eeb065eeb072 eeebcf")
 		open(sys.argv[1], "wb").write((code.ljust(0xfff0, b"\0") + bytes.fromhex("e90d00")).ljust(0x10000, b"\0"))
 	END
 }
 
+# write_machines FIRMWARE
 write_machines() {
 	cat >machines.toml <<-END
 		[counter]
 		vmm = "qemu"
 		command = ["qemu-system-x86_64", "-M", "microvm", "-accel", "tcg,tb-size=16", "-nodefaults", "-display", "none", "-serial", "stdio",
-		  "-bios", "/firmware", "-drive", "id=disk,if=none,format=raw,file=disk"]
+		  "-bios", "$1", "-drive", "id=disk,if=none,format=raw,file=disk"]
 	END
 }
 
