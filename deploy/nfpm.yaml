@@ -13,6 +13,7 @@ contents:
   - {src: deploy/tidemark-agent.service, dst: /usr/lib/systemd/system/tidemark-agent.service}
   - {src: deploy/agent.env, dst: /etc/tidemark/agent.env, type: config|noreplace}
   - {src: deploy/alerts.yml, dst: /usr/share/tidemark/alerts.yml}
+  - {src: deploy/jail.sh, dst: /usr/share/tidemark/jail.sh}
   - {src: deploy/prometheus.yml, dst: /usr/share/tidemark/prometheus.yml}
   - {src: deploy/grafana.json, dst: /usr/share/tidemark/grafana.json}
   - {src: dist/completion.bash, dst: /usr/share/bash-completion/completions/tidemark}

@@ -40,5 +40,5 @@ timed "close 257, eight at once" close_all
 timed "roll back" tidemark volume rollback "$vm" --capture "$step"
 timed start tidemark volume start "$vm" counter
 timed stop tidemark volume stop "$vm"
-tidemark volume close "$vm" --discard
+tidemark volume close "$vm" --discard >/dev/null
 tidemark sandbox delete "rl/$name.vm" --now &>/dev/null
