@@ -3,6 +3,7 @@
 package realvm
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -41,7 +42,7 @@ config.drives = [{drive_id = "root", path_on_host = "disk", is_root_device = tru
 	}
 	users := map[string]bool{}
 	startAndCount := func(name, want string) {
-		t.Cleanup(func() { _, _ = h.StopVm(r.context(), &api.StopVmRequest{Name: name}) }) // it may be closed
+		t.Cleanup(func() { _, _ = h.StopVm(context.Background(), &api.StopVmRequest{Name: name}) }) // it may be closed
 		volume("start", name, "jailed")
 		if got := volume("ask", name, "#"); got != want {
 			t.Fatalf("%s has counted to %s, and not to %s", name, got, want)
