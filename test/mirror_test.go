@@ -209,7 +209,7 @@ func TestDamageAtTheFirstSiteNeverReachesAMirror(t *testing.T) {
 	flipped := slices.Clone(originals[objectPath(w.store, damaged.layers[0].Key)])
 	flipped[3]++
 	w.check(os.WriteFile(objectPath(w.store, damaged.layers[0].Key), flipped, 0o600))
-	m.startMirror()
+	process = m.startMirror()
 	eventually(w, "the mirror names the layers", func() bool { return strings.Contains(m.mirrorStatus().Problem, "has not given 2 layers") })
 	w.expect(m.mirrorStatus().WholeUnixMs <= damaged.CreatedUnixMs, "a whole time that lacks a layer")
 	w.expect(!m.isMirrored(damaged.layers[0]), "a damaged layer in the mirror")
@@ -219,6 +219,7 @@ func TestDamageAtTheFirstSiteNeverReachesAMirror(t *testing.T) {
 	w.check(os.WriteFile(objectPath(w.store, damaged.layers[0].Key), originals[objectPath(w.store, damaged.layers[0].Key)], 0o600))
 	w.delete(lost)
 	m.awaitWhole()
+	process.end(syscall.SIGTERM) // A drill must end within the delay, which is a second here.
 	m.wantMirrored(fine, copied, damaged)
 	m.onSecondSite(0, "drill", "--read")
 	w.check(os.Remove(m.mirroredPath(fine.layers[0].Key)))
