@@ -40,6 +40,7 @@ func init() {
 				budget.Heap += budget.Cache // its cache is on the heap
 			}
 			if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+				heap.PreferHugePages(budget.Heap)
 				go heap.Keep(cmd.Context(), budget.Heap)
 			}
 			go threads.Keep(cmd.Context())
