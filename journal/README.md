@@ -122,6 +122,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Probes and heartbeats](chatter.md)
 - [Lateness must make no work](lateness.md)
 - [Relays, direct connections or cells](cells.md)
+- [Sixty thin shards, and twenty buckets](thin-shards.md)
 - [Lending a hot snapshot](hot-snapshots.md)
 - [Moving a leader only when that pays](moving-leaders.md)
 - [Clients that have only the .proto](stock-clients.md)

@@ -52,3 +52,19 @@ A batch of ten objects has one or two in each bucket, so nearly every HEAD had i
 A witness's denial can therefore wait for another bucket's reply, for up to the hedger's delay.
 
 Each upload and each look also took a lock for every bucket, to ask about its faults. Those are now atomic flags.
+
+## Huge pages for the heap
+
+Every step is several times slower in a node than in a loop, which points at caches and the TLB. On those machines a node went through 1.1 GB of heap every five to ten seconds.
+[Merging it afterwards](fewer-packets.md#what-failed) had cost more than it saved. A node now gives the advice before the memory is used, by allocating its heap's budget once, untouched, and freeing it. That takes 24 ms at its start.
+
+Two clusters of three nodes ran side by side on four busy cores, at 800 to 1,200 references a second.
+
+| The nodes' µs for a reference | Without | With |
+|---|---|---|
+| Huge pages for the heap | 942, 1,167, 1,080 | 901, 1,051, 993 |
+| Also `MADV_COLLAPSE` of the program's text | 1,390, 1,351 | 1,412, 1,349 |
+
+The second gained nothing, because this kernel already maps the program with huge pages. It was removed.
+The first touch of each 2 MiB now takes longer, at most 512 times as the heap grows, and the system may refill what Go gives back after a burst. The nodes' largest memory was 534, 427 and 410 MiB, against 472, 420 and 465.
+My first version allocated one object. Go clears a whole object if any of it has been used before, which could have touched the whole gigabyte.
