@@ -240,7 +240,8 @@ func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.checkSuccessors(ctx, snapshots, doomed)
+	// All of a node's shards may be reading at once, and must leave it some streams for seals.
+	found, err := s.checkSuccessors(store.AmongCalls(ctx, 1), snapshots, doomed)
 	if err != nil {
 		return nil, err
 	}

@@ -148,7 +148,7 @@ func TestAbandonedReadingsAreBounded(t *testing.T) {
 		wanted := []schema.Layer{bucket.add(1, 1000)}
 		for serial := range uint64(2 * maxReadings) {
 			_, _ = layers.Verify(t.Context(), []schema.Layer{bucket.add(serial+2, 101)})
-			if serial%1000 == 0 {
+			if serial%(2*maxReadings/9+1) == 0 { // nine times
 				_, _ = layers.Verify(t.Context(), wanted)
 			}
 		}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,8 +21,9 @@ import (
 
 const (
 	// maxReadings is how many unfinished readings of layers a node remembers.
-	// One takes about 200 bytes for each of the layer's objects.
-	maxReadings = 4096
+	// One takes about 200 bytes for each of the layer's objects. Each shard that the node leads may have a few hundred for a rule,
+	// and if they did not all fit, each call would make the node forget what the others have read.
+	maxReadings = 1 << 14
 	// maxStreams is how many objects a node reads at once. One call and one layer
 	// may use only some of those, so that a long chain or a big layer leaves room for small ones.
 	maxStreams      = 128
@@ -75,7 +78,7 @@ type readings struct {
 }
 
 // of finds or begins the reading of a layer. To make room, it forgets the least recently used
-// reading.
+// readings.
 func (r *readings) of(id ids.Layer) *reading {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -90,7 +93,7 @@ func (r *readings) of(id ids.Layer) *reading {
 	}
 	if r.byLayer[id] == nil {
 		if len(r.byLayer) >= maxReadings {
-			delete(r.byLayer, r.oldest())
+			r.forgetOldest()
 		}
 		r.byLayer[id] = &reading{turn: semaphore.NewWeighted(1), began: now, lastUsed: now}
 	}
@@ -106,15 +109,14 @@ func (r *readings) keepUsing(reading *reading) {
 	reading.lastUsed = time.Now()
 }
 
-func (r *readings) oldest() (oldest ids.Layer) {
-	used := r.uses + 1
-	for id, reading := range r.byLayer {
-		if reading.used < used {
-			oldest = id
-			used = reading.used
-		}
+// forgetOldest makes room for many readings at once, since it must look at all.
+func (r *readings) forgetOldest() {
+	var uses []uint64
+	for _, reading := range r.byLayer {
+		uses = append(uses, reading.used)
 	}
-	return oldest
+	slices.Sort(uses)
+	maps.DeleteFunc(r.byLayer, func(_ ids.Layer, reading *reading) bool { return reading.used <= uses[len(uses)/8] })
 }
 
 func (r *readings) forget(id ids.Layer) {

@@ -87,6 +87,19 @@ func (c cluster) cpu(b *testing.B) (used time.Duration) {
 	return used
 }
 
+// received returns how many bytes the nodes have read, from sockets or files.
+func (c cluster) received(b *testing.B) (bytes int64) {
+	for _, node := range c.Nodes() {
+		counters, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", node.PID()))
+		check(b, err)
+		var read int64
+		_, err = fmt.Sscanf(string(counters), "rchar: %d", &read)
+		check(b, err)
+		bytes += read
+	}
+	return bytes
+}
+
 var nodeProfile = flag.String("node-profile", "", "a file for the first node's CPU profile")
 
 // profile starts a profile of two seconds, if one is wanted, and returns a function that waits for it.

@@ -16,6 +16,8 @@ import (
 
 var families = flag.Int("families", 10_000, "how many sandboxes, or values of a label, each have a snapshot too many")
 
+var layerMB = flag.Int("layer-mb", 0, "give each snapshot two layers of this many megabytes, in place of a tiny one; the store keeps them in memory")
+
 const keepLast, retentionShards = 3, 9
 
 // BenchmarkRetention times a new rule's first pass, with the store 20 ms away. That is
@@ -31,10 +33,10 @@ func BenchmarkRetention(b *testing.B) {
 				hosts[i], err = c.sdk.Register(ctx, fmt.Sprint("host", i), "boot")
 				return err
 			})
-			each(b, *families, 256, func(ctx context.Context, i int) error {
+			each(b, *families, 256/max(*layerMB, 1), func(ctx context.Context, i int) error {
 				return saveFamily(ctx, hosts[i%len(hosts)], fmt.Sprint("box", i), perLabel)
 			})
-			cpu := c.cpu(b)
+			cpu, received := c.cpu(b), c.received(b)
 			check(b, c.sdk.SetRetention(b.Context(), "default", &api.RetentionRule{KeepLast: keepLast, PerLabel: perLabel}))
 			began := time.Now()
 			defer c.profile(b)()
@@ -43,11 +45,21 @@ func BenchmarkRetention(b *testing.B) {
 			}
 			b.ReportMetric(float64(*families)/time.Since(began).Seconds(), "deletions/s")
 			b.ReportMetric(float64((c.cpu(b)-cpu).Microseconds())/float64(*families), "node-µs/deletion")
+			b.ReportMetric(float64(c.received(b)-received)/1e6/float64(*families), "node-MB/deletion")
 			if left := c.snapshots(b); left != keepLast**families {
 				b.Fatalf("only %d snapshots are left", left)
 			}
 		})
 	}
+}
+
+func newLayers() []client.Source {
+	if *layerMB == 0 {
+		return []client.Source{client.Bytes("disk", []byte(rand.Text()))}
+	}
+	data := make([]byte, *layerMB*1e6)
+	copy(data, rand.Text())
+	return []client.Source{client.Bytes("disk", data), client.Bytes("memory", data)}
 }
 
 // saveFamily publishes a chain of one more snapshot than the rule keeps. Without a label they are a sandbox's checkpoints.
@@ -63,7 +75,7 @@ func saveFamily(ctx context.Context, host *client.Host, name, label string) erro
 		o.Checkpoint = &api.SandboxCheckpoint{Sandbox: box.Id, StayOpen: true}
 	}
 	for parent := ""; o.Step <= keepLast; {
-		draft, err := host.AddLayersIn(ctx, "default", parent, client.Bytes("disk", []byte(rand.Text())))
+		draft, err := host.AddLayersIn(ctx, "default", parent, newLayers()...)
 		if err != nil {
 			return err
 		}
