@@ -81,7 +81,9 @@ bench-firecracker: system-packages ## Time checkpoints of FIRECRACKER=PATH besid
 	lab/guest/image/build.sh $(@D)
 
 # The tests of these packages start a cluster each, as soon as the machine has room for it.
-CLUSTERS := ./test ./internal/agent ./internal/agent/volume ./test/sdk
+CLUSTERS := ./test ./internal/agent ./internal/agent/volume
+# These do too, but one test after another. They take longest, so they start first.
+SERIAL := ./test/sdk
 # These only compute. The race detector would slow the models and the simulation tenfold, and find one thread to watch.
 COMPUTING := ./lab/model/... ./lab/sim/... ./internal/tenancy/retention
 HARNESSES := ./lab/audit ./lab/torture
@@ -89,7 +91,7 @@ HARNESSES := ./lab/audit ./lab/torture
 SLOW := ./internal/engine/raft ./internal/engine/raft/cluster ./internal/engine/postgres ./internal/store ./internal/store/localstore \
 	./lab/bench/... ./lab/benchvm ./lab/tidemark-lab ./volume/cache ./client ./examples/... ./test/docs \
 	$(addprefix ./internal/,agent/vmm cli hosts local node transport/mux) $(addprefix ./lab/torture/,checker proxy systemclock)
-FAST = $(filter-out $(shell go list $(CLUSTERS) $(COMPUTING) $(HARNESSES) $(SLOW)),$(shell go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}' ./...))
+FAST = $(filter-out $(shell go list $(CLUSTERS) $(SERIAL) $(COMPUTING) $(HARNESSES) $(SLOW)),$(shell go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}' ./...))
 
 .PHONY: quick
 quick: ## Run gofmt, the fast unit tests, the scripted races, a short simulation, and the checks of links and imports (under a minute)
@@ -114,10 +116,10 @@ test: system-packages ## Run the linters, the unit tests, a short simulation, an
 
 test-long: system-packages sdk ## Run all other tests: the models, the simulations, the audit, the torture, and real processes under the race detector
 	@mkdir -p .tools && : > $(TIDEMARK_TEST_REPORT)
-	@$(MAKE) $(SIDE_BY_SIDE) test-audit test-torture model test-schedules test-simulations test-retention test-hungry
+	@$(MAKE) $(SIDE_BY_SIDE) test-audit test-torture test-serial model test-schedules test-simulations test-retention test-hungry
 	@sort -u $(TIDEMARK_TEST_REPORT)
 
-.PHONY: test-units test-main-job test-baselines test-schedules test-simulations test-retention test-clusters test-slow test-hungry test-torture test-audit
+.PHONY: test-units test-main-job test-baselines test-schedules test-simulations test-retention test-serial test-clusters test-slow test-hungry test-torture test-audit
 test-units:
 	@go test -race -count=1 -timeout 30m $(FAST)
 	go test ./lab/sim -run Schedules -schedules 200
@@ -141,13 +143,16 @@ RACE = go test -race -count=1 $(LONG_TIMEOUT)
 # Each of these needs several cores, to flood a cluster or to outrun its freezes, so they run after the others.
 HUNGRY := ^Test(Theft|PublishesThatWaitForTheStoreLeaveRoomForPins|.*WhileLeadersKeepMoving)$$
 
+test-serial:
+	$(RACE) $(SERIAL)
+
 test-clusters: test-audit test-torture
 	$(RACE) -parallel $$((1 + $(CORES) / 2)) -skip '$(HUNGRY)' $(CLUSTERS)
 
 test-slow: test-audit test-torture
 	$(RACE) -p $$((1 + $(CORES) / 32)) -parallel $$((2 + $(CORES) / 8)) $(SLOW)
 
-test-hungry: test-clusters test-slow
+test-hungry: test-serial test-clusters test-slow
 	$(RACE) -parallel $$((1 + $(CORES) / 16)) -run '$(HUNGRY)' $(CLUSTERS)
 
 # These run five clusters, too many for the race detector on two cores.
