@@ -101,6 +101,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Where the production shape's CPU goes](cpu-of-the-production-shape.md)
 - [Two billion layers on many machines](run-at-scale.md)
 - [A replica's rows are in memory, with checkpoints](replica-checkpoints.md)
+- [A start uses all cores](starting-on-all-cores.md)
 - [Rows in packed pages, and not in typed records](packed-pages.md)
 - [Rules that cost microseconds](lean-rules.md)
 - [Searching for many rows together](searching-together.md)

@@ -240,3 +240,18 @@ tidemark-lab bench --production --large-bucket=false --layers 100000 --working-s
 
 What does a node with 100 million layers spend its start on, and what do marks, checkpoints and bases of that size cost beside the load? One machine has the memory for only three such nodes, and its disk and cores are not theirs.
 A fifth of the target gives each node the same rows and the same rate: twelve nodes, 400 million layers and 16,000 references a second. It also rehearses the full run, which can be afforded only once.
+
+### A fifth of the full size
+
+This was 35121ff1 on twelve 8-core nodes with twelve shards, six 4-core stores and five load machines. It ran once, for 60 s, and cost 30 core-hours. All was served and no answer was wrong. [The report](runs/results/twelve-35121ff1.md) has the rest.
+
+| At 16,000 a second | p50, ms | p99 | The limit |
+|---|--:|--:|--:|
+| An echo | 3.7 | 54 | |
+| An add | 19 | 64 | 8 |
+| A hold | 19 | 70 | 8 |
+| A checkpoint's last call | 139 | 741 | 32 |
+
+- The large catalog costs little under load. A reference took 1,425 µs, of which checkpoints of the rows were 4%. The profile is flat, with a fifth in system calls.
+- An add has no hot shard and no store to wait for, and still takes five echoes' time. So the waits grow with the round trip, which one machine hides.
+- All nodes were then restarted at once. They were ready after 31 to 57 s, and `status` was well after 72. Nearly all of that was [loading and replaying](starting-on-all-cores.md), on three of each node's eight cores.
