@@ -67,4 +67,4 @@ At 20,000 and 40,000 references a second, reclamation's median was 1.3 s, and it
 The nodes' counters of calls showed a cycle of about 45 s: a pass of 25 to 30 s, and then a pause of four times what it had listed. All 5,000 to 10,000 checkpoints of a second were in one namespace, and so had one worker.
 
 The time of a pass's checks and deletions now counts as part of that pause, so listing still takes a fifth of the time at most. That should take a third off the tail; it has not been measured at that size.
-The rest is the worker's rounds, which list, ask for names, check and delete one after another, for all shards together. A sandbox's checkpoints are all on its own shard, so each shard could apply keep-last to those by itself. That is not built.
+The rest is the worker's rounds, which list, ask for names, check and delete one after another, for all shards together. A sandbox's checkpoints are all on its own shard, so [each shard now applies keep-last to those by itself](retention-on-each-shard.md).

@@ -1,0 +1,38 @@
+# Each shard applies keep-last to its own sandboxes
+
+## The problem
+
+On sixty machines reclamation's p99 was 36 to 66 s, where one machine took 7 s and the limit is 60 ([the run](where-the-time-goes.md#eighty-thousand-for-twenty-seconds)).
+One worker applied a namespace's rule for all shards, in rounds of 8,192 that each waited for the slowest shard. It asked shard 0 for the names of every checkpoint that was due.
+And each batch of 128 checks asked the shard of every template in its chains, one after another, so a check took 420 to 530 ms.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| More rounds in flight in the one worker | All 19,000 checkpoints a second would still pass through one node, five times each. Not built |
+| Delete in the decision that publishes | The successors must be read first, and [no earlier reading counts](bugs/a-rule-trusted-an-old-reading.md). |
+| Every shard makes the ordinary pass, over its own listing | Each namespace with a rule would cost every shard three calls a pass, even when idle. A new leader would list all its checkpoints before it deleted one. |
+| **A shard reads its rows for sandboxes with too many checkpoints, and makes the ordinary pass over those** | Chosen. The rows only say where to look, so the selector, the readings and the deleting decision are as they were. |
+
+- The namespace's worker keeps the snapshots that are in no sandbox, and rules by age. Its listings leave the checkpoints out.
+- Only a checkpoint that has ever had a name is asked about on shard 0. The deciding shard always had the last word on that.
+- A check asks only the shards of the layers that are [at stake](reading-only-what-is-at-stake.md), and asks them side by side. A loss in a template that the doomed checkpoint shares is no reason to keep that.
+- Each namespace has passes of its own, 32 at a time on a shard. With one loop, a shard would have served sixty times as many namespaces in turn as before.
+- A pass that deletes still reads the rule from shard 0 twice, since no rule may act while that shard is paused. That is all it sends to another shard. A pass that finds nothing only reads two other nodes' clocks.
+- A new leader knows nothing, and reads all of the namespace's rows on its shard. It lists only the sandboxes that are behind.
+
+## What it costs
+
+**A rule that keeps up reads more.** With *m* checkpoints due in a sandbox, keep-last-*N* reads *m* + *N* − 1 of them, and a sandbox that is deleted before a pass is never read.
+The slow worker had both of those savings. The benchmark sets `retention_rest` to a second, and so has few of them now.
+
+## Gathering the DELETEs
+
+With twenty buckets, the nodes sent 0.23 to 0.32 DELETE requests for a reference, of about 1.4 keys each. Eight sweepers each followed a few chains upwards, and each batch was divided among the buckets.
+
+A batch now takes the parents that are ready together with the queue's next entries. Unless more is waiting, the next batch waits 10 ms for each further bucket that this one has touched, and at most 200 ms.
+One bucket, a lone chain and a purge wait for nothing. On a busy shard with twenty buckets, a chain of 60 takes up to 12 s.
+
+With a stepped clock, twenty buckets and a chain of five dying every 10 ms, 1,001 layers took 1,001 requests without the wait, and 301 with it.
+The first version also made one bucket wait 10 ms. That gained nothing, and made a test depend on the time.
