@@ -37,6 +37,9 @@ const (
 	// PeerServiceAddForwardedProcedure is the fully-qualified name of the PeerService's AddForwarded
 	// RPC.
 	PeerServiceAddForwardedProcedure = "/tidemark.v1.PeerService/AddForwarded"
+	// PeerServiceListUsedTemplatesProcedure is the fully-qualified name of the PeerService's
+	// ListUsedTemplates RPC.
+	PeerServiceListUsedTemplatesProcedure = "/tidemark.v1.PeerService/ListUsedTemplates"
 	// PeerServiceExpireForwardsProcedure is the fully-qualified name of the PeerService's
 	// ExpireForwards RPC.
 	PeerServiceExpireForwardsProcedure = "/tidemark.v1.PeerService/ExpireForwards"
@@ -199,6 +202,7 @@ const (
 // PeerServiceClient is a client for the tidemark.v1.PeerService service.
 type PeerServiceClient interface {
 	AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error)
+	ListUsedTemplates(context.Context, *ListUsedTemplatesRequest) (*ListUsedTemplatesResponse, error)
 	ExpireForwards(context.Context, *ExpireForwardsRequest) (*ExpireForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseLinkRequest) (*ReleaseResponse, error)
@@ -277,6 +281,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceAddForwardedProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("AddForwarded")),
+			connect.WithClientOptions(opts...),
+		),
+		listUsedTemplates: connect.NewClient[ListUsedTemplatesRequest, ListUsedTemplatesResponse](
+			httpClient,
+			baseURL+PeerServiceListUsedTemplatesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListUsedTemplates")),
 			connect.WithClientOptions(opts...),
 		),
 		expireForwards: connect.NewClient[ExpireForwardsRequest, ExpireForwardsResponse](
@@ -651,6 +661,7 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
 	addForwarded          *connect.Client[AddForwardedRequest, AddLayersResponse]
+	listUsedTemplates     *connect.Client[ListUsedTemplatesRequest, ListUsedTemplatesResponse]
 	expireForwards        *connect.Client[ExpireForwardsRequest, ExpireForwardsResponse]
 	pinForLink            *connect.Client[PinForLinkRequest, PinResponse]
 	releaseLink           *connect.Client[ReleaseLinkRequest, ReleaseResponse]
@@ -717,6 +728,15 @@ type peerServiceClient struct {
 // AddForwarded calls tidemark.v1.PeerService.AddForwarded.
 func (c *peerServiceClient) AddForwarded(ctx context.Context, req *AddForwardedRequest) (*AddLayersResponse, error) {
 	response, err := c.addForwarded.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListUsedTemplates calls tidemark.v1.PeerService.ListUsedTemplates.
+func (c *peerServiceClient) ListUsedTemplates(ctx context.Context, req *ListUsedTemplatesRequest) (*ListUsedTemplatesResponse, error) {
+	response, err := c.listUsedTemplates.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1275,6 +1295,7 @@ func (c *peerServiceClient) FindEventPlace(ctx context.Context, req *FindEventPl
 // PeerServiceHandler is an implementation of the tidemark.v1.PeerService service.
 type PeerServiceHandler interface {
 	AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error)
+	ListUsedTemplates(context.Context, *ListUsedTemplatesRequest) (*ListUsedTemplatesResponse, error)
 	ExpireForwards(context.Context, *ExpireForwardsRequest) (*ExpireForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseLinkRequest) (*ReleaseResponse, error)
@@ -1349,6 +1370,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceAddForwardedProcedure,
 		svc.AddForwarded,
 		connect.WithSchema(peerServiceMethods.ByName("AddForwarded")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceListUsedTemplatesHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceListUsedTemplatesProcedure,
+		svc.ListUsedTemplates,
+		connect.WithSchema(peerServiceMethods.ByName("ListUsedTemplates")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceExpireForwardsHandler := connect.NewUnaryHandlerSimple(
@@ -1721,6 +1748,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		switch r.URL.Path {
 		case PeerServiceAddForwardedProcedure:
 			peerServiceAddForwardedHandler.ServeHTTP(w, r)
+		case PeerServiceListUsedTemplatesProcedure:
+			peerServiceListUsedTemplatesHandler.ServeHTTP(w, r)
 		case PeerServiceExpireForwardsProcedure:
 			peerServiceExpireForwardsHandler.ServeHTTP(w, r)
 		case PeerServicePinForLinkProcedure:
@@ -1854,6 +1883,10 @@ type UnimplementedPeerServiceHandler struct{}
 
 func (UnimplementedPeerServiceHandler) AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.AddForwarded is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListUsedTemplates(context.Context, *ListUsedTemplatesRequest) (*ListUsedTemplatesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListUsedTemplates is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ExpireForwards(context.Context, *ExpireForwardsRequest) (*ExpireForwardsResponse, error) {

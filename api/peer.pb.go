@@ -4605,6 +4605,95 @@ func (x *ConfirmLossesResponse) GetAllClear() bool {
 	return false
 }
 
+// Asks which of a shard's templates other shards have lately forked or pinned, so that idle links to them are worth keeping.
+type ListUsedTemplatesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUsedTemplatesRequest) Reset() {
+	*x = ListUsedTemplatesRequest{}
+	mi := &file_peer_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUsedTemplatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUsedTemplatesRequest) ProtoMessage() {}
+
+func (x *ListUsedTemplatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUsedTemplatesRequest.ProtoReflect.Descriptor instead.
+func (*ListUsedTemplatesRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *ListUsedTemplatesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type ListUsedTemplatesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Heads         []uint64               `protobuf:"varint,1,rep,packed,name=heads,proto3" json:"heads,omitempty"` // the serials of their heads; none is a deleted snapshot's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUsedTemplatesResponse) Reset() {
+	*x = ListUsedTemplatesResponse{}
+	mi := &file_peer_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUsedTemplatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUsedTemplatesResponse) ProtoMessage() {}
+
+func (x *ListUsedTemplatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUsedTemplatesResponse.ProtoReflect.Descriptor instead.
+func (*ListUsedTemplatesResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *ListUsedTemplatesResponse) GetHeads() []uint64 {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
 // Asks which of these snapshots are still there, just before others are deleted in their favour.
 type ConfirmSuccessorsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4616,7 +4705,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4628,7 +4717,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +4730,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{80}
+	return file_peer_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -4668,7 +4757,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4680,7 +4769,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4693,7 +4782,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{81}
+	return file_peer_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4726,7 +4815,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4738,7 +4827,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4840,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{82}
+	return file_peer_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4814,7 +4903,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4826,7 +4915,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4839,7 +4928,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{83}
+	return file_peer_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4865,7 +4954,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +4966,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +4979,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{84}
+	return file_peer_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4909,7 +4998,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4921,7 +5010,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4934,7 +5023,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{85}
+	return file_peer_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4954,7 +5043,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4966,7 +5055,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4979,7 +5068,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{86}
+	return file_peer_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -5007,7 +5096,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5019,7 +5108,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5032,7 +5121,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{87}
+	return file_peer_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -5062,7 +5151,7 @@ type PlanShardDeletionRequest struct {
 
 func (x *PlanShardDeletionRequest) Reset() {
 	*x = PlanShardDeletionRequest{}
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5074,7 +5163,7 @@ func (x *PlanShardDeletionRequest) String() string {
 func (*PlanShardDeletionRequest) ProtoMessage() {}
 
 func (x *PlanShardDeletionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5087,7 +5176,7 @@ func (x *PlanShardDeletionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanShardDeletionRequest.ProtoReflect.Descriptor instead.
 func (*PlanShardDeletionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{88}
+	return file_peer_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *PlanShardDeletionRequest) GetShard() uint32 {
@@ -5128,7 +5217,7 @@ type PlanShardDeletionResponse struct {
 
 func (x *PlanShardDeletionResponse) Reset() {
 	*x = PlanShardDeletionResponse{}
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5140,7 +5229,7 @@ func (x *PlanShardDeletionResponse) String() string {
 func (*PlanShardDeletionResponse) ProtoMessage() {}
 
 func (x *PlanShardDeletionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5153,7 +5242,7 @@ func (x *PlanShardDeletionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanShardDeletionResponse.ProtoReflect.Descriptor instead.
 func (*PlanShardDeletionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{89}
+	return file_peer_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *PlanShardDeletionResponse) GetPlan() *PlanDeletionResponse {
@@ -5187,7 +5276,7 @@ type NamespaceDeletionPage struct {
 
 func (x *NamespaceDeletionPage) Reset() {
 	*x = NamespaceDeletionPage{}
-	mi := &file_peer_proto_msgTypes[90]
+	mi := &file_peer_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5199,7 +5288,7 @@ func (x *NamespaceDeletionPage) String() string {
 func (*NamespaceDeletionPage) ProtoMessage() {}
 
 func (x *NamespaceDeletionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[90]
+	mi := &file_peer_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5212,7 +5301,7 @@ func (x *NamespaceDeletionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceDeletionPage.ProtoReflect.Descriptor instead.
 func (*NamespaceDeletionPage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{90}
+	return file_peer_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *NamespaceDeletionPage) GetNamespace() string {
@@ -5291,7 +5380,7 @@ type EventPlace struct {
 
 func (x *EventPlace) Reset() {
 	*x = EventPlace{}
-	mi := &file_peer_proto_msgTypes[91]
+	mi := &file_peer_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5303,7 +5392,7 @@ func (x *EventPlace) String() string {
 func (*EventPlace) ProtoMessage() {}
 
 func (x *EventPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[91]
+	mi := &file_peer_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5316,7 +5405,7 @@ func (x *EventPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventPlace.ProtoReflect.Descriptor instead.
 func (*EventPlace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{91}
+	return file_peer_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *EventPlace) GetLineage() uint64 {
@@ -5400,7 +5489,7 @@ type EventCursor struct {
 
 func (x *EventCursor) Reset() {
 	*x = EventCursor{}
-	mi := &file_peer_proto_msgTypes[92]
+	mi := &file_peer_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5412,7 +5501,7 @@ func (x *EventCursor) String() string {
 func (*EventCursor) ProtoMessage() {}
 
 func (x *EventCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[92]
+	mi := &file_peer_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5425,7 +5514,7 @@ func (x *EventCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCursor.ProtoReflect.Descriptor instead.
 func (*EventCursor) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{92}
+	return file_peer_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *EventCursor) GetPlaces() []*EventPlace {
@@ -5453,7 +5542,7 @@ type FindEventPlaceRequest struct {
 
 func (x *FindEventPlaceRequest) Reset() {
 	*x = FindEventPlaceRequest{}
-	mi := &file_peer_proto_msgTypes[93]
+	mi := &file_peer_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5465,7 +5554,7 @@ func (x *FindEventPlaceRequest) String() string {
 func (*FindEventPlaceRequest) ProtoMessage() {}
 
 func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[93]
+	mi := &file_peer_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5478,7 +5567,7 @@ func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindEventPlaceRequest.ProtoReflect.Descriptor instead.
 func (*FindEventPlaceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{93}
+	return file_peer_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *FindEventPlaceRequest) GetShard() uint32 {
@@ -5518,7 +5607,7 @@ type ListShardEventsRequest struct {
 
 func (x *ListShardEventsRequest) Reset() {
 	*x = ListShardEventsRequest{}
-	mi := &file_peer_proto_msgTypes[94]
+	mi := &file_peer_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5530,7 +5619,7 @@ func (x *ListShardEventsRequest) String() string {
 func (*ListShardEventsRequest) ProtoMessage() {}
 
 func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[94]
+	mi := &file_peer_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5543,7 +5632,7 @@ func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardEventsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{94}
+	return file_peer_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ListShardEventsRequest) GetShard() uint32 {
@@ -5613,7 +5702,7 @@ type ListShardEventsResponse struct {
 
 func (x *ListShardEventsResponse) Reset() {
 	*x = ListShardEventsResponse{}
-	mi := &file_peer_proto_msgTypes[95]
+	mi := &file_peer_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5625,7 +5714,7 @@ func (x *ListShardEventsResponse) String() string {
 func (*ListShardEventsResponse) ProtoMessage() {}
 
 func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[95]
+	mi := &file_peer_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5638,7 +5727,7 @@ func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardEventsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{95}
+	return file_peer_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListShardEventsResponse) GetEvents() []*Event {
@@ -5673,7 +5762,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[96]
+	mi := &file_peer_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5685,7 +5774,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[96]
+	mi := &file_peer_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5698,7 +5787,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{96}
+	return file_peer_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -5737,7 +5826,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[97]
+	mi := &file_peer_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5749,7 +5838,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[97]
+	mi := &file_peer_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5762,7 +5851,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{97}
+	return file_peer_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -5813,7 +5902,7 @@ type SnapshotChoice struct {
 
 func (x *SnapshotChoice) Reset() {
 	*x = SnapshotChoice{}
-	mi := &file_peer_proto_msgTypes[98]
+	mi := &file_peer_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5825,7 +5914,7 @@ func (x *SnapshotChoice) String() string {
 func (*SnapshotChoice) ProtoMessage() {}
 
 func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[98]
+	mi := &file_peer_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5838,7 +5927,7 @@ func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChoice.ProtoReflect.Descriptor instead.
 func (*SnapshotChoice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{98}
+	return file_peer_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *SnapshotChoice) GetLabel() string {
@@ -6173,7 +6262,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x06layers\x18\x02 \x03(\tR\x06layers\"L\n" +
 	"\x15ConfirmLossesResponse\x12\x16\n" +
 	"\x06layers\x18\x01 \x03(\tR\x06layers\x12\x1b\n" +
-	"\tall_clear\x18\x02 \x01(\bR\ballClear\"T\n" +
+	"\tall_clear\x18\x02 \x01(\bR\ballClear\"0\n" +
+	"\x18ListUsedTemplatesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"1\n" +
+	"\x19ListUsedTemplatesResponse\x12\x14\n" +
+	"\x05heads\x18\x01 \x03(\x04R\x05heads\"T\n" +
 	"\x18ConfirmSuccessorsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshotsJ\x04\b\x03\x10\x04\"x\n" +
@@ -6281,9 +6374,10 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\xf5'\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\xd9(\n" +
 	"\vPeerService\x12P\n" +
-	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
+	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12b\n" +
+	"\x11ListUsedTemplates\x12%.tidemark.v1.ListUsedTemplatesRequest\x1a&.tidemark.v1.ListUsedTemplatesResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
 	"\n" +
 	"PinForLink\x12\x1e.tidemark.v1.PinForLinkRequest\x1a\x18.tidemark.v1.PinResponse\x12L\n" +
@@ -6361,7 +6455,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -6444,252 +6538,256 @@ var file_peer_proto_goTypes = []any{
 	(*PresenceReply)(nil),                // 78: tidemark.v1.PresenceReply
 	(*ConfirmLossesRequest)(nil),         // 79: tidemark.v1.ConfirmLossesRequest
 	(*ConfirmLossesResponse)(nil),        // 80: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),     // 81: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),    // 82: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),             // 83: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                   // 84: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),            // 85: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),        // 86: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),       // 87: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),        // 88: tidemark.v1.ListShardHoldsRequest
-	(*PlanShardDeletionRequest)(nil),     // 89: tidemark.v1.PlanShardDeletionRequest
-	(*PlanShardDeletionResponse)(nil),    // 90: tidemark.v1.PlanShardDeletionResponse
-	(*NamespaceDeletionPage)(nil),        // 91: tidemark.v1.NamespaceDeletionPage
-	(*EventPlace)(nil),                   // 92: tidemark.v1.EventPlace
-	(*EventCursor)(nil),                  // 93: tidemark.v1.EventCursor
-	(*FindEventPlaceRequest)(nil),        // 94: tidemark.v1.FindEventPlaceRequest
-	(*ListShardEventsRequest)(nil),       // 95: tidemark.v1.ListShardEventsRequest
-	(*ListShardEventsResponse)(nil),      // 96: tidemark.v1.ListShardEventsResponse
-	(*ListShardNamespacesRequest)(nil),   // 97: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 98: tidemark.v1.ListShardSnapshotsRequest
-	(*SnapshotChoice)(nil),               // 99: tidemark.v1.SnapshotChoice
-	nil,                                  // 100: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                  // 101: tidemark.v1.NamespaceDeletionPage.NameSumsEntry
-	nil,                                  // 102: tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
-	(*AddLayersRequest)(nil),             // 103: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 104: tidemark.v1.Terms
-	(*Name)(nil),                         // 105: tidemark.v1.Name
-	(*Dropped)(nil),                      // 106: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 107: tidemark.v1.Relative
-	(*Hold)(nil),                         // 108: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 109: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 110: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 111: tidemark.v1.RetentionRule
-	(*HeartbeatRequest)(nil),             // 112: tidemark.v1.HeartbeatRequest
-	(*AnswerRollCallRequest)(nil),        // 113: tidemark.v1.AnswerRollCallRequest
-	(*HeartbeatResponse)(nil),            // 114: tidemark.v1.HeartbeatResponse
-	(*AnswerRollCallResponse)(nil),       // 115: tidemark.v1.AnswerRollCallResponse
-	(*Snapshot)(nil),                     // 116: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 117: tidemark.v1.ListHoldsRequest
-	(*PlanDeletionRequest)(nil),          // 118: tidemark.v1.PlanDeletionRequest
-	(*PlanDeletionResponse)(nil),         // 119: tidemark.v1.PlanDeletionResponse
-	(*DeleteSandboxRequest)(nil),         // 120: tidemark.v1.DeleteSandboxRequest
-	(*Event)(nil),                        // 121: tidemark.v1.Event
-	(*ListNamespacesRequest)(nil),        // 122: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 123: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 124: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 125: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 126: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 127: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 128: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 129: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 130: tidemark.v1.LookUpSourceRequest
-	(*OpenNewSandboxRequest)(nil),        // 131: tidemark.v1.OpenNewSandboxRequest
-	(*PinBaseRequest)(nil),               // 132: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 133: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 134: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 135: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 136: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 137: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 138: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 139: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 140: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 141: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 142: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 143: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 144: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 145: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 146: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 147: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 148: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 149: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 150: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 151: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 152: tidemark.v1.ListNamespacesResponse
+	(*ListUsedTemplatesRequest)(nil),     // 81: tidemark.v1.ListUsedTemplatesRequest
+	(*ListUsedTemplatesResponse)(nil),    // 82: tidemark.v1.ListUsedTemplatesResponse
+	(*ConfirmSuccessorsRequest)(nil),     // 83: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),    // 84: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),             // 85: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                   // 86: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),            // 87: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),        // 88: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),       // 89: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),        // 90: tidemark.v1.ListShardHoldsRequest
+	(*PlanShardDeletionRequest)(nil),     // 91: tidemark.v1.PlanShardDeletionRequest
+	(*PlanShardDeletionResponse)(nil),    // 92: tidemark.v1.PlanShardDeletionResponse
+	(*NamespaceDeletionPage)(nil),        // 93: tidemark.v1.NamespaceDeletionPage
+	(*EventPlace)(nil),                   // 94: tidemark.v1.EventPlace
+	(*EventCursor)(nil),                  // 95: tidemark.v1.EventCursor
+	(*FindEventPlaceRequest)(nil),        // 96: tidemark.v1.FindEventPlaceRequest
+	(*ListShardEventsRequest)(nil),       // 97: tidemark.v1.ListShardEventsRequest
+	(*ListShardEventsResponse)(nil),      // 98: tidemark.v1.ListShardEventsResponse
+	(*ListShardNamespacesRequest)(nil),   // 99: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 100: tidemark.v1.ListShardSnapshotsRequest
+	(*SnapshotChoice)(nil),               // 101: tidemark.v1.SnapshotChoice
+	nil,                                  // 102: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                  // 103: tidemark.v1.NamespaceDeletionPage.NameSumsEntry
+	nil,                                  // 104: tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
+	(*AddLayersRequest)(nil),             // 105: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 106: tidemark.v1.Terms
+	(*Name)(nil),                         // 107: tidemark.v1.Name
+	(*Dropped)(nil),                      // 108: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 109: tidemark.v1.Relative
+	(*Hold)(nil),                         // 110: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 111: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 112: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 113: tidemark.v1.RetentionRule
+	(*HeartbeatRequest)(nil),             // 114: tidemark.v1.HeartbeatRequest
+	(*AnswerRollCallRequest)(nil),        // 115: tidemark.v1.AnswerRollCallRequest
+	(*HeartbeatResponse)(nil),            // 116: tidemark.v1.HeartbeatResponse
+	(*AnswerRollCallResponse)(nil),       // 117: tidemark.v1.AnswerRollCallResponse
+	(*Snapshot)(nil),                     // 118: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 119: tidemark.v1.ListHoldsRequest
+	(*PlanDeletionRequest)(nil),          // 120: tidemark.v1.PlanDeletionRequest
+	(*PlanDeletionResponse)(nil),         // 121: tidemark.v1.PlanDeletionResponse
+	(*DeleteSandboxRequest)(nil),         // 122: tidemark.v1.DeleteSandboxRequest
+	(*Event)(nil),                        // 123: tidemark.v1.Event
+	(*ListNamespacesRequest)(nil),        // 124: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 125: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 126: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 127: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 128: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 129: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 130: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 131: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 132: tidemark.v1.LookUpSourceRequest
+	(*OpenNewSandboxRequest)(nil),        // 133: tidemark.v1.OpenNewSandboxRequest
+	(*PinBaseRequest)(nil),               // 134: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 135: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 136: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 137: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 138: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 139: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 140: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 141: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 142: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 143: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 144: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 145: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 146: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 147: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 148: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 149: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 150: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 151: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 152: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 153: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 154: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	103, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	104, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	104, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	105, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	106, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	106, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	16,  // 3: tidemark.v1.ShardLoad.others:type_name -> tidemark.v1.SleepingLoad
 	15,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
 	64,  // 5: tidemark.v1.JoinShardResponse.policies:type_name -> tidemark.v1.AccountPolicy
-	105, // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
-	106, // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	107, // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	108, // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
 	47,  // 8: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	107, // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	108, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	100, // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	109, // 12: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	109, // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	110, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	102, // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	111, // 12: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
 	59,  // 13: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	60,  // 14: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
 	62,  // 15: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
 	64,  // 16: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	63,  // 17: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	64,  // 18: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	110, // 19: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	111, // 20: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	84,  // 21: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	112, // 19: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	113, // 20: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	86,  // 21: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
 	77,  // 22: tidemark.v1.HearHostsRequest.hosts:type_name -> tidemark.v1.Presence
 	78,  // 23: tidemark.v1.HearHostsResponse.hosts:type_name -> tidemark.v1.PresenceReply
-	112, // 24: tidemark.v1.Presence.heartbeat:type_name -> tidemark.v1.HeartbeatRequest
-	113, // 25: tidemark.v1.Presence.roll_call:type_name -> tidemark.v1.AnswerRollCallRequest
-	114, // 26: tidemark.v1.PresenceReply.heartbeat:type_name -> tidemark.v1.HeartbeatResponse
-	115, // 27: tidemark.v1.PresenceReply.roll_call:type_name -> tidemark.v1.AnswerRollCallResponse
-	116, // 28: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	84,  // 29: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	114, // 24: tidemark.v1.Presence.heartbeat:type_name -> tidemark.v1.HeartbeatRequest
+	115, // 25: tidemark.v1.Presence.roll_call:type_name -> tidemark.v1.AnswerRollCallRequest
+	116, // 26: tidemark.v1.PresenceReply.heartbeat:type_name -> tidemark.v1.HeartbeatResponse
+	117, // 27: tidemark.v1.PresenceReply.roll_call:type_name -> tidemark.v1.AnswerRollCallResponse
+	118, // 28: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	86,  // 29: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
 	53,  // 30: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	117, // 31: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	118, // 32: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
-	119, // 33: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
-	116, // 34: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
-	120, // 35: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
-	101, // 36: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
-	102, // 37: tidemark.v1.NamespaceDeletionPage.after_refusals:type_name -> tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
-	92,  // 38: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
-	92,  // 39: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
-	121, // 40: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
-	92,  // 41: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
-	122, // 42: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	123, // 43: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	99,  // 44: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	124, // 45: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	119, // 31: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	120, // 32: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
+	121, // 33: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
+	118, // 34: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
+	122, // 35: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
+	103, // 36: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
+	104, // 37: tidemark.v1.NamespaceDeletionPage.after_refusals:type_name -> tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
+	94,  // 38: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
+	94,  // 39: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
+	123, // 40: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
+	94,  // 41: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
+	124, // 42: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	125, // 43: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	101, // 44: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	126, // 45: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
 	1,   // 46: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 47: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 48: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 49: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	125, // 50: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	126, // 51: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	127, // 52: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	128, // 53: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	129, // 54: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	130, // 55: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	131, // 56: tidemark.v1.PeerService.OpenNewSandbox:input_type -> tidemark.v1.OpenNewSandboxRequest
-	132, // 57: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 58: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 59: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	18,  // 60: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	24,  // 61: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	26,  // 62: tidemark.v1.PeerService.CloseHolder:input_type -> tidemark.v1.CloseHolderRequest
-	20,  // 63: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
-	22,  // 64: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
-	28,  // 65: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	75,  // 66: tidemark.v1.PeerService.HearHosts:input_type -> tidemark.v1.HearHostsRequest
-	55,  // 67: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	133, // 68: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	134, // 69: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 70: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 71: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	30,  // 72: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	32,  // 73: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	34,  // 74: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	36,  // 75: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
-	38,  // 76: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	41,  // 77: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	43,  // 78: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	40,  // 79: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	45,  // 80: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	48,  // 81: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	50,  // 82: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	52,  // 83: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 84: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 85: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 86: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	53,  // 87: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	53,  // 88: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	109, // 89: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	57,  // 90: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	135, // 91: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	58,  // 92: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	65,  // 93: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	67,  // 94: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	69,  // 95: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	71,  // 96: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	81,  // 97: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	73,  // 98: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	79,  // 99: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	83,  // 100: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	86,  // 101: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	88,  // 102: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	98,  // 103: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	97,  // 104: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	95,  // 105: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
-	89,  // 106: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
-	94,  // 107: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
-	136, // 108: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 109: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	137, // 110: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	138, // 111: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 112: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	139, // 113: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	139, // 114: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	140, // 115: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	141, // 116: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	142, // 117: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	137, // 118: tidemark.v1.PeerService.OpenNewSandbox:output_type -> tidemark.v1.PinResponse
-	137, // 119: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 120: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 121: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 122: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 123: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	27,  // 124: tidemark.v1.PeerService.CloseHolder:output_type -> tidemark.v1.CloseHolderResponse
-	21,  // 125: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 126: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	29,  // 127: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	76,  // 128: tidemark.v1.PeerService.HearHosts:output_type -> tidemark.v1.HearHostsResponse
-	56,  // 129: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	143, // 130: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	144, // 131: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	145, // 132: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 133: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	31,  // 134: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	33,  // 135: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	35,  // 136: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	37,  // 137: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
-	39,  // 138: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	42,  // 139: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	44,  // 140: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	146, // 141: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	46,  // 142: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	49,  // 143: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	51,  // 144: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	147, // 145: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	116, // 146: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	116, // 147: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 148: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	54,  // 149: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	54,  // 150: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	148, // 151: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	148, // 152: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	149, // 153: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	61,  // 154: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	66,  // 155: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	68,  // 156: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	70,  // 157: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	72,  // 158: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	82,  // 159: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	74,  // 160: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	80,  // 161: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	85,  // 162: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	87,  // 163: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	150, // 164: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	151, // 165: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	152, // 166: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	96,  // 167: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
-	90,  // 168: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
-	92,  // 169: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
-	108, // [108:170] is the sub-list for method output_type
-	46,  // [46:108] is the sub-list for method input_type
+	81,  // 47: tidemark.v1.PeerService.ListUsedTemplates:input_type -> tidemark.v1.ListUsedTemplatesRequest
+	6,   // 48: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 49: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 50: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	127, // 51: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	128, // 52: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	129, // 53: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	130, // 54: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	131, // 55: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	132, // 56: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	133, // 57: tidemark.v1.PeerService.OpenNewSandbox:input_type -> tidemark.v1.OpenNewSandboxRequest
+	134, // 58: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 59: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 60: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	18,  // 61: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	24,  // 62: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	26,  // 63: tidemark.v1.PeerService.CloseHolder:input_type -> tidemark.v1.CloseHolderRequest
+	20,  // 64: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	22,  // 65: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	28,  // 66: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	75,  // 67: tidemark.v1.PeerService.HearHosts:input_type -> tidemark.v1.HearHostsRequest
+	55,  // 68: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	135, // 69: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	136, // 70: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 71: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 72: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	30,  // 73: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	32,  // 74: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	34,  // 75: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	36,  // 76: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
+	38,  // 77: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	41,  // 78: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	43,  // 79: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	40,  // 80: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	45,  // 81: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	48,  // 82: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	50,  // 83: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	52,  // 84: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 85: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 86: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 87: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	53,  // 88: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	53,  // 89: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	111, // 90: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	57,  // 91: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	137, // 92: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	58,  // 93: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	65,  // 94: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	67,  // 95: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	69,  // 96: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	71,  // 97: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	83,  // 98: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	73,  // 99: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	79,  // 100: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	85,  // 101: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	88,  // 102: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	90,  // 103: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	100, // 104: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	99,  // 105: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	97,  // 106: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	91,  // 107: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
+	96,  // 108: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	138, // 109: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	82,  // 110: tidemark.v1.PeerService.ListUsedTemplates:output_type -> tidemark.v1.ListUsedTemplatesResponse
+	7,   // 111: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	139, // 112: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	140, // 113: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 114: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	141, // 115: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	141, // 116: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	142, // 117: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	143, // 118: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	144, // 119: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	139, // 120: tidemark.v1.PeerService.OpenNewSandbox:output_type -> tidemark.v1.PinResponse
+	139, // 121: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 122: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 123: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 124: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 125: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	27,  // 126: tidemark.v1.PeerService.CloseHolder:output_type -> tidemark.v1.CloseHolderResponse
+	21,  // 127: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 128: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	29,  // 129: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	76,  // 130: tidemark.v1.PeerService.HearHosts:output_type -> tidemark.v1.HearHostsResponse
+	56,  // 131: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	145, // 132: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	146, // 133: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	147, // 134: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 135: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	31,  // 136: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	33,  // 137: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	35,  // 138: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	37,  // 139: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
+	39,  // 140: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	42,  // 141: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	44,  // 142: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	148, // 143: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	46,  // 144: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	49,  // 145: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	51,  // 146: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	149, // 147: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	118, // 148: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	118, // 149: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 150: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	54,  // 151: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	54,  // 152: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	150, // 153: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	150, // 154: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	151, // 155: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	61,  // 156: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	66,  // 157: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	68,  // 158: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	70,  // 159: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	72,  // 160: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	84,  // 161: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	74,  // 162: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	80,  // 163: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	87,  // 164: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	89,  // 165: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	152, // 166: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	153, // 167: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	154, // 168: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	98,  // 169: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	92,  // 170: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
+	94,  // 171: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	109, // [109:172] is the sub-list for method output_type
+	46,  // [46:109] is the sub-list for method input_type
 	46,  // [46:46] is the sub-list for extension type_name
 	46,  // [46:46] is the sub-list for extension extendee
 	0,   // [0:46] is the sub-list for field type_name
@@ -6715,7 +6813,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   102,
+			NumMessages:   104,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,6 +54,14 @@ func (c Committed) IdleLinksDue(after uint64, limit int, now int64) (due []uint6
 	return due, next
 }
 
+// LingerOn lets an idle link begin its time again, from when its parent was known to be a template in use.
+func (tx *Tx) LingerOn(link uint64, since int64) {
+	var idle schema.Pointer
+	if found := tx.Get(idleLinkKey(link), &idle); found && isDue(idle, tx.Env.Now) {
+		tx.PutRow(idleLinkKey(link), &schema.Pointer{To: uint64(since)})
+	}
+}
+
 // EndLingering proposes such links again, unless they have been used meanwhile.
 func (tx *Tx) EndLingering(links []uint64) {
 	for _, serial := range links {

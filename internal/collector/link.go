@@ -108,29 +108,6 @@ func (u *unlink) release(ctx context.Context, pin catalog.DyingLink) error {
 	return err
 }
 
-// idleLinks passes over the links that linger, and proposes those whose time is over.
-type idleLinks struct {
-	*Collector
-	after uint64
-}
-
-func (l *idleLinks) step(ctx context.Context) (time.Duration, error) {
-	view := l.Arbiter.Committed()
-	if !view.HasIdleLinks() {
-		return task.Idle(ctx, slowInterval), view.Err()
-	}
-	due, next := view.IdleLinksDue(l.after, l.Sizes.Batch, l.Clock.Wall().UnixMilli())
-	l.after = next
-	pause := pageInterval
-	if next == 0 {
-		pause = slowInterval
-	}
-	if len(due) == 0 || view.Err() != nil {
-		return pause, view.Err()
-	}
-	return pause, l.do(ctx, func(tx *catalog.Tx) { tx.EndLingering(due) })
-}
-
 // forwardExpirer drops the token records of forwarded requests. It first asks the shard to which
 // each was forwarded. If a record were dropped while that shard could still answer for the token,
 // the token could get two results (I8).

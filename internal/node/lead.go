@@ -105,7 +105,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		},
 	}
 	local.Names, local.Deletions, local.Fences = local.Shard.Names(), local.Shard.Deletions(), local.Shard.Fences()
-	local.Sandboxes = local.Shard.Sandboxes()
+	local.Sandboxes, local.Links = local.Shard.Sandboxes(), local.Shard.Links()
 	local.Events = events.NewFeed(shipper.Archive, order.Epoch(), n.eventCache)
 	local.Stubs = n.layers.TicketStubs(shipper.Archive.Keys)
 	if n.guard != nil {

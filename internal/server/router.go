@@ -53,6 +53,7 @@ type Local struct {
 	shard.Deletions
 	shard.Fences
 	shard.Sandboxes
+	shard.Links
 	Loop       *arbiter.Loop
 	Collector  *collector.Collector
 	Scrubber   *collector.Scrubber

@@ -199,6 +199,10 @@ func (c calls) ExpireForwards(ctx context.Context, req *api.ExpireForwardsReques
 	return via((*Local).ExpireForwards, (*peer).ExpireForwards).on(ctx, c, req.Shard, req)
 }
 
+func (c calls) ListUsedTemplates(ctx context.Context, req *api.ListUsedTemplatesRequest) (*api.ListUsedTemplatesResponse, error) {
+	return via((*Local).ListUsedTemplates, (*peer).ListUsedTemplates).on(ctx, c, req.Shard, req)
+}
+
 func (c calls) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
 	return via((*Local).PinForLink, (*peer).PinForLink).routed(ctx, c, req)
 }

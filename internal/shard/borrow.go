@@ -26,20 +26,20 @@ type loan struct {
 
 var errNotLent = errors.New("the snapshot's shard has not lent it; retry with the same token")
 
-// borrows reports whether a pin is to be borrowed.
-func (s *Shard) borrows(pin *catalog.Pin) bool {
-	_, namesShard := pin.Token.NamedShard()
-	return namesShard && pin.Snapshot.Serial != 0 && pin.Snapshot.Shard != s.ID
+// isBorrowed reports whether the pin is for another shard's snapshot, and its token has brought it here.
+func (c *pinCall) isBorrowed() bool {
+	_, namesShard := c.pin.Token.NamedShard()
+	return namesShard && c.pin.Snapshot.Serial != 0 && c.pin.Snapshot.Shard != c.s.ID
 }
 
 // askAboutSource is LookUpSource, unless the node has a lease.
-func (s *Shard) askAboutSource(ctx context.Context, question *api.LookUpSourceRequest) (*api.SandboxSource, error) {
-	if leased := s.Borrower.Find(question.Source); leased != nil {
+func (ls Links) askAboutSource(ctx context.Context, question *api.LookUpSourceRequest) (*api.SandboxSource, error) {
+	if leased := ls.s.Borrower.Find(question.Source); leased != nil {
 		return leased, nil
 	}
 	asked := time.Now()
-	answer, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpSource, question)
-	s.Borrower.Note(question.Source, answer, asked)
+	answer, err := lookUp(ctx, neededLookUpTimeout, ls.s.Peers.LookUpSource, question)
+	ls.s.Borrower.Note(question.Source, answer, asked)
 	return answer, err
 }
 
@@ -51,8 +51,8 @@ func (c *pinCall) AskedGroup() (ids.Shard, uint64) {
 	return c.pin.Snapshot.Shard, c.loan.answer.Group
 }
 
-func (s *Shard) askForLoan(ctx context.Context, snapshot string, isAuthorised bool) (*loan, error) {
-	answer, err := s.askAboutSource(ctx, &api.LookUpSourceRequest{Source: snapshot, ForPin: true, Authorised: isAuthorised})
+func (ls Links) askForLoan(ctx context.Context, snapshot string, isAuthorised bool) (*loan, error) {
+	answer, err := ls.askAboutSource(ctx, &api.LookUpSourceRequest{Source: snapshot, ForPin: true, Authorised: isAuthorised})
 	if api.ReasonOf(err) == api.NotFound { // There is no such shard.
 		answer, err = &api.SandboxSource{Refusal: uint32(schema.UnknownSnapshot)}, nil
 	}
@@ -76,7 +76,7 @@ func (s *Shard) askForLoan(ctx context.Context, snapshot string, isAuthorised bo
 // completeLoan asks again for the first pin of a snapshot. Its shard then writes a row, which no stranger may cause.
 func (c *pinCall) completeLoan(ctx context.Context, denied error) (err error) {
 	if denied == nil && c.loan.lent.Refusal == errNotLent {
-		c.loan, err = c.s.askForLoan(ctx, c.loan.snapshot, true)
+		c.loan, err = c.s.Links().askForLoan(ctx, c.loan.snapshot, true)
 	}
 	if err == nil {
 		c.pin.Lent = &c.loan.lent
@@ -112,7 +112,7 @@ func (c loanCatalog) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (
 
 // borrowedReply is pinCall.Reply for a borrowed pin, whose first decision may have needed a link.
 func (c *pinCall) borrowedReply(ctx context.Context, decided error) (proto.Message, error) {
-	if err := c.s.finishLinking(ctx, firm, c.Decide, decided); err != nil {
+	if err := c.s.Links().finishLinking(ctx, firm, c.Decide, decided); err != nil {
 		return nil, err
 	}
 	if c.hold.Released {

@@ -112,7 +112,7 @@ func (c *plainCall) Decide(tx *catalog.Tx) (err error) {
 }
 
 func (c *plainCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
-	if err := c.s.finishLinking(ctx, firm, c.Decide, decided); err != nil { // It may need room in a quota.
+	if err := c.s.Links().finishLinking(ctx, firm, c.Decide, decided); err != nil { // It may need room in a quota.
 		return nil, err
 	}
 	if c.finish != nil {

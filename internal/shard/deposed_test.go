@@ -57,13 +57,13 @@ func TestAnswersThatOthersActOnWaitEvenIfTheyWriteNothing(t *testing.T) {
 			must(s.Sandboxes().FindVacantNames(ctx, &api.FindVacantNamesRequest{Names: []string{"acme/box"}}))
 		},
 		"ReleaseLink": func(s earlyShard) {
-			must(s.ReleaseLink(ctx, &api.ReleaseLinkRequest{Hold: ids.Hold{Serial: ofLaterGroup}.String()}))
+			must(s.Links().ReleaseLink(ctx, &api.ReleaseLinkRequest{Hold: ids.Hold{Serial: ofLaterGroup}.String()}))
 		},
 		"ClearSnapshots": func(s earlyShard) {
 			must(s.ClearSnapshots(ctx, &api.ClearSnapshotsRequest{Intents: []*api.Intent{{Snapshot: s.snapshot, Intent: ofLaterGroup}}}))
 		},
 		"ExpireForwards": func(s earlyShard) {
-			must(s.ExpireForwards(ctx, &api.ExpireForwardsRequest{Tokens: [][]byte{make([]byte, len(ids.Token{}))}}))
+			must(s.Links().ExpireForwards(ctx, &api.ExpireForwardsRequest{Tokens: [][]byte{make([]byte, len(ids.Token{}))}}))
 		},
 		"UnknownTicket": func(s earlyShard) {
 			ticket := must(s.signer()).Ticket(must(ids.ParseHolder(s.holder)).Number, numberedToken(9))

@@ -57,8 +57,8 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 	}
 	pin.TrustsRepeats = pin.HasTicket && !req.ChecksReceipts
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
-	if s.borrows(pin) {
-		c.loan, err = s.askForLoan(ctx, req.GetSnapshot(), false)
+	if c.isBorrowed() {
+		c.loan, err = s.Links().askForLoan(ctx, req.GetSnapshot(), false)
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,12 @@ type Fences struct{ s *Shard }
 // Sandboxes creates, opens, closes, reads and deletes sandboxes (I18).
 type Sandboxes struct{ s *Shard }
 
+// Links makes a shard's links to other shards' layers, grants the holds of theirs, and asks about their snapshots (I10).
+type Links struct{ s *Shard }
+
+// Links returns the part of the shard that deals with links.
+func (s *Shard) Links() Links { return Links{s} }
+
 // Names returns the part of the shard that deals with names.
 func (s *Shard) Names() Names { return Names{s} }
 

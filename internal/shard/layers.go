@@ -98,7 +98,7 @@ func (c *addCall) isPlaced() bool {
 	return parentIsElsewhere && (namesShard || c.req.Beside != "")
 }
 
-func (c *addCall) Decide(tx *catalog.Tx) error { return c.s.beginLinking(tx, c.decide) }
+func (c *addCall) Decide(tx *catalog.Tx) error { return beginLinking(tx, c.decide) }
 
 func (c *addCall) decide(tx *catalog.Tx) (err error) {
 	tx.AllowEarly()
@@ -133,7 +133,7 @@ func (c *addCall) reply(ctx context.Context, decided error) (*api.AddLayersRespo
 	if c.isPlaced() {
 		linksFor = c.add.Caller
 	}
-	if err := c.s.finishLinking(ctx, linksFor, c.decide, decided); err != nil {
+	if err := c.s.Links().finishLinking(ctx, linksFor, c.decide, decided); err != nil {
 		return nil, err
 	}
 	if c.base != nil {
@@ -153,7 +153,7 @@ func (c *addCall) reply(ctx context.Context, decided error) (*api.AddLayersRespo
 	forward := &api.AddForwardedRequest{Shard: uint32(c.added.To), Request: c.req, ParentPublishedUnixMs: published}
 	forwardPermit(forward, c.permit, c.denied)
 	c.turn.end() // the request takes a new turn on the other shard
-	return c.s.forwardAdd(ctx, forward)
+	return c.s.Links().forwardAdd(ctx, forward)
 }
 
 func (c *addCall) End() {

@@ -49,7 +49,7 @@ func (c *lendCall) Decide(tx *catalog.Tx) error {
 		reply.Snapshot = c.id.String()
 		reply.Lent = tx.NoteLent(snapshot.Head, c.req.Authorised)
 		reply.WrappedKey, reply.Missing = []byte(snapshot.Key), !tx.Whole(tx.State, snapshot.Head)
-		reply.Popular = c.s.popularity.noteFork(c.id)
+		reply.Popular = c.s.popularity.noteFork(c.id, tx.Env.Uptime)
 		reply.Leased = reply.Lent && reply.Popular && c.offerLease(tx, snapshot.Head)
 	}
 	c.reply = reply

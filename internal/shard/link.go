@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
@@ -17,12 +18,12 @@ import (
 
 // forwardAdd sends an AddLayers on. The choice of its shard may have been early, and if that were lost, a retry
 // could be granted elsewhere. So a refusal waits until the choice is shipped (I8).
-func (s *Shard) forwardAdd(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
-	reply, err := s.Peers.AddForwarded(ctx, req)
+func (ls Links) forwardAdd(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
+	reply, err := ls.s.Peers.AddForwarded(ctx, req)
 	if err == nil || api.ReasonOf(err).Retryable() {
 		return reply, err
 	}
-	return nil, cmp.Or(s.do(ctx, (*catalog.Tx).RestsOnItself), err)
+	return nil, cmp.Or(ls.s.do(ctx, (*catalog.Tx).RestsOnItself), err)
 }
 
 // firm is the argument of linking for a decision that stands only on a firm link (L2).
@@ -35,12 +36,12 @@ func linking[T any](ctx context.Context, s *Shard, caller catalog.Caller, f func
 }
 
 // beginLinking is the first decision of linking, for a Call. Pass its error to finishLinking.
-func (s *Shard) beginLinking(tx *catalog.Tx, f func(*catalog.Tx) error) error {
+func beginLinking(tx *catalog.Tx, f func(*catalog.Tx) error) error {
 	return answerPendingLinkEarly(tx, f(tx))
 }
 
 // finishLinking is the rest of linking. It waits only if the first decision needs a link, or room in a quota.
-func (s *Shard) finishLinking(ctx context.Context, caller catalog.Caller, f func(*catalog.Tx) error, decided error) (err error) {
+func (ls Links) finishLinking(ctx context.Context, caller catalog.Caller, f func(*catalog.Tx) error, decided error) (err error) {
 	need, pending := errors.AsType[catalog.NeedLink](decided)
 	if !pending && !needsRoom(decided) {
 		return decided
@@ -50,12 +51,12 @@ func (s *Shard) finishLinking(ctx context.Context, caller catalog.Caller, f func
 	}
 	var answer catalog.LinkAnswer
 	if pending {
-		answer, err = s.askForLink(ctx, need, caller)
+		answer, err = ls.askForLink(ctx, need, caller)
 	}
 	if err != nil {
 		return linkFailure(need, err)
 	}
-	_, err = linkingFrom(ctx, s, caller, answer, withoutResult(f))
+	_, err = linkingFrom(ctx, ls.s, caller, answer, withoutResult(f))
 	return err
 }
 
@@ -94,16 +95,16 @@ func linkingFrom[T any](ctx context.Context, s *Shard, caller catalog.Caller, la
 		if !pending || attempt == attempts {
 			return result, err
 		}
-		last, err = s.askForLink(ctx, need, caller)
+		last, err = s.Links().askForLink(ctx, need, caller)
 		if err != nil {
 			return result, linkFailure(need, err)
 		}
 	}
 }
 
-func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, caller catalog.Caller) (catalog.LinkAnswer, error) {
+func (ls Links) askForLink(ctx context.Context, pin catalog.NeedLink, caller catalog.Caller) (catalog.LinkAnswer, error) {
 	answer := catalog.LinkAnswer{Token: pin.Token}
-	pinned, err := s.Peers.PinForLink(ctx, &api.PinForLinkRequest{
+	pinned, err := ls.s.Peers.PinForLink(ctx, &api.PinForLinkRequest{
 		Token: pin.Token.String(), Layer: pin.Parent.String(), ForChild: pin.EarlyHold == 0, EarlyHold: pin.EarlyHold,
 		MayBeEarly: !caller.Durable && !pin.Firm, HasTicket: caller.HasTicket,
 	})
@@ -138,49 +139,67 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, caller cat
 }
 
 // PinForLink grants the hold of another shard's link.
-func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
+func (ls Links) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
 	f := newForm("link")
 	pin := catalog.LinkPin{Parent: field(f, "layer", req.Layer, ids.ParseLayer), Token: field(f, "token", req.Token, ids.ParseLinkToken)}
 	if f.err != nil {
 		return nil, f.err
 	}
 	asked := catalog.LinkRequest{
-		LinkPin: pin, Caller: s.caller(!req.MayBeEarly, req.HasTicket),
+		LinkPin: pin, Caller: ls.s.caller(!req.MayBeEarly, req.HasTicket),
 		ForChild: req.ForChild, Dying: req.Dying, EarlyHold: req.EarlyHold,
 	}
-	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.AnswerLink(asked) }))
+	hold, err := decide(ctx, ls.s, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.AnswerLink(asked) }))
 	if err != nil {
 		return nil, err
 	}
-	reply, err := s.pinReply(ctx, &api.PinRequest{}, hold, nil)
+	reply, err := ls.s.pinReply(ctx, &api.PinRequest{}, hold, nil)
 	if err != nil {
 		return nil, err
 	}
-	reply.Hold.Settlement = s.settlement(hold.Stamp)
+	reply.Hold.Settlement = ls.s.settlement(hold.Stamp)
 	if hold.Released {
 		return reply, nil
 	}
-	view := s.Arbiter.Committed()
+	view := ls.s.Arbiter.Committed()
 	reply.PublishedUnixMs = policy.LastPublished(view.View, hold.Layer)
 	return reply, view.Err()
 }
 
 // ReleaseLink ends the hold of another shard's link.
-func (s *Shard) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
+func (ls Links) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
 	f := newForm("release")
 	hold := field(f, "hold", req.Hold, ids.ParseHold)
 	if f.err != nil {
 		return nil, f.err
 	}
-	return &api.ReleaseResponse{}, s.do(ctx, func(tx *catalog.Tx) {
+	return &api.ReleaseResponse{}, ls.s.do(ctx, func(tx *catalog.Tx) {
 		tx.RestsOn(hold.Serial) // as in a durable Release
 		tx.ReleaseLink(hold, req.GarbageMs)
 	})
 }
 
+// ListUsedTemplates only helps other shards to choose which links to keep, so its answer waits for no record.
+func (ls Links) ListUsedTemplates(ctx context.Context, _ *api.ListUsedTemplatesRequest) (*api.ListUsedTemplatesResponse, error) {
+	s := ls.s
+	used, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) ([]uint64, error) {
+		return s.popularity.usedTemplates(tx.Env.Uptime), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply, view := &api.ListUsedTemplatesResponse{}, s.Arbiter.Committed()
+	for _, serial := range used {
+		if snapshot, gone := view.BriefSnapshot(ids.Snapshot{Shard: s.ID, Serial: serial}); gone == nil {
+			reply.Heads = append(reply.Heads, snapshot.Head.Serial)
+		}
+	}
+	return reply, view.Err()
+}
+
 // ExpireForwards returns the tokens that this shard will never answer for.
-func (s *Shard) ExpireForwards(ctx context.Context, req *api.ExpireForwardsRequest) (*api.ExpireForwardsResponse, error) {
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.ExpireForwardsResponse, error) {
+func (ls Links) ExpireForwards(ctx context.Context, req *api.ExpireForwardsRequest) (*api.ExpireForwardsResponse, error) {
+	return decide(ctx, ls.s, func(tx *catalog.Tx) (*api.ExpireForwardsResponse, error) {
 		reply := &api.ExpireForwardsResponse{}
 		for _, token := range req.Tokens {
 			if len(token) == len(ids.Token{}) && tx.ForwardExpired(ids.Token(token)) {

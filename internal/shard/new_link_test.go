@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,8 +90,17 @@ func TestOnlyAPopularTemplatesLinkLingers(t *testing.T) {
 	if !linkOutlastsCollection() {
 		t.Error("the link of a popular template has gone at once")
 	}
+	isUsed := func() bool {
+		return slices.Contains(must(p.shards[0].Links().ListUsedTemplates(ctx, nil)).Heads, must(ids.ParseLayer(head)).Serial)
+	}
+	p.elapsed += 25 * time.Second
+	link, _ := own.Arbiter.Committed().LinkTo(must(ids.ParseLayer(head)))
+	p.do(1, func(tx *catalog.Tx) { tx.LingerOn(link.ID.Serial, tx.Env.Now) })
+	if !isUsed() || !linkOutlastsCollection() {
+		t.Error("the link of a template that is in use does not linger on")
+	}
 	p.elapsed += time.Minute
-	if linkOutlastsCollection() || own.Arbiter.Committed().HasIdleLinks() {
+	if isUsed() || linkOutlastsCollection() || own.Arbiter.Committed().HasIdleLinks() {
 		t.Error("the link lingers for ever")
 	}
 }

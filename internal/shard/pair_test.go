@@ -125,7 +125,7 @@ func (p *pair) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest)
 
 func (p *pair) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
 	id, _ := ids.ShardOf(req.Layer)
-	reply, err := p.shards[id].PinForLink(ctx, req)
+	reply, err := p.shards[id].Links().PinForLink(ctx, req)
 	return reply, shard.Explain(err)
 }
 

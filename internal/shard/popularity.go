@@ -15,20 +15,39 @@ type popularity struct {
 	used    [1 << 13]atomic.Uint64
 	popular [1 << 10]atomic.Uint64
 	// Only decisions use forks.
-	forks [1 << 11]struct{ snapshot, count uint64 }
+	forks [1 << 11]forkCount
+}
+
+type forkCount struct {
+	snapshot, count uint64
+	last            int64 // a schema.Env.Uptime
 }
 
 // popularForks is after how many forks a snapshot counts as a template.
 const popularForks = 8
 
-// noteFork counts a sandbox that starts from a snapshot of this shard, and reports whether many have.
-func (p *popularity) noteFork(snapshot ids.Snapshot) bool {
+// templateUsedFor is for how many milliseconds after its last fork a template counts as in use.
+const templateUsedFor = 30_000
+
+// noteFork counts a sandbox that starts from a snapshot of this shard, or a borrowed pin of it, and reports whether there have been many.
+func (p *popularity) noteFork(snapshot ids.Snapshot, uptime int64) bool {
 	forks := schema.Slot(p.forks[:], snapshot.Serial)
 	if forks.snapshot != snapshot.Serial {
 		forks.snapshot, forks.count = snapshot.Serial, 0
 	}
 	forks.count++
+	forks.last = uptime
 	return forks.count >= popularForks
+}
+
+// usedTemplates returns the serials of the templates that are in use.
+func (p *popularity) usedTemplates(uptime int64) (snapshots []uint64) {
+	for _, forks := range p.forks {
+		if forks.count >= popularForks && uptime-forks.last < templateUsedFor {
+			snapshots = append(snapshots, forks.snapshot)
+		}
+	}
+	return snapshots
 }
 
 // note records that a layer of this shard is being pinned or given a child, and reports whether it is popular. It counts

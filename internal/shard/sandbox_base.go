@@ -24,7 +24,7 @@ func (s *Shard) authorisePin(ctx context.Context, req *api.PinRequest, pin *cata
 	if err := s.Grants.WithoutGrant(req.Caller); err != nil {
 		return grants.Permit{}, err
 	}
-	head, err := s.askForSource(ctx, req.CitedSandbox, true, readableBy(req.Caller))
+	head, err := s.Sandboxes().askForSource(ctx, req.CitedSandbox, true, readableBy(req.Caller))
 	if _, refused := errors.AsType[schema.Refusal](err); err != nil && !refused {
 		return grants.Permit{}, err
 	}

@@ -82,7 +82,7 @@ func (sb Sandboxes) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxRe
 	} else if placed.Source != nil {
 		creation.Source, creation.Denied = parseFoundSource(placed.Source, creation.IsFork(), readableBy(req.Caller))
 	} else if req.Source != "" { // A retry gets its first answer, whatever has become of the source (I8).
-		creation.Source, creation.Denied = sb.s.askForSource(ctx, req.Source, creation.IsFork(), readableBy(req.Caller))
+		creation.Source, creation.Denied = sb.askForSource(ctx, req.Source, creation.IsFork(), readableBy(req.Caller))
 	}
 	noteGoneSource(&creation, source)
 	created, err := linking(ctx, sb.s, firm, func(tx *catalog.Tx) (*api.Sandbox, error) {
@@ -148,8 +148,8 @@ func parseSource(id string) (sourceID, error) {
 }
 
 // askForSource reads a creation's source from its shard. One that the caller may not read counts as unknown.
-func (s *Shard) askForSource(ctx context.Context, id string, isFork bool, mayRead func(namespace string) bool) (sandbox.Source, error) {
-	found, err := s.Sandboxes().lookUpSource(ctx, id, mayRead)
+func (sb Sandboxes) askForSource(ctx context.Context, id string, isFork bool, mayRead func(namespace string) bool) (sandbox.Source, error) {
+	found, err := sb.lookUpSource(ctx, id, mayRead)
 	if err != nil {
 		return sandbox.Source{}, err
 	}
@@ -158,7 +158,7 @@ func (s *Shard) askForSource(ctx context.Context, id string, isFork bool, mayRea
 
 // lookUpSource returns nil if the source's shard does not exist.
 func (sb Sandboxes) lookUpSource(ctx context.Context, id string, mayRead func(namespace string) bool) (*api.SandboxSource, error) {
-	found, err := sb.s.askAboutSource(ctx, &api.LookUpSourceRequest{Source: id})
+	found, err := sb.s.Links().askAboutSource(ctx, &api.LookUpSourceRequest{Source: id})
 	if err != nil && api.ReasonOf(err) != api.NotFound {
 		return nil, fmt.Errorf("reading the source: %v", err)
 	}
@@ -209,7 +209,7 @@ func (sb Sandboxes) newSourceCall(req *api.LookUpSourceRequest) Call {
 		return &api.SandboxSource{
 			Snapshot: source.Snapshot.String(), Layer: source.Layer.String(), WrappedKey: []byte(source.Key), Namespace: source.Namespace,
 			Missing: missing || sb.s.reportedLost(&tx.View, source.Row),
-			Popular: id.snapshot.Serial != 0 && sb.s.popularity.noteFork(id.snapshot),
+			Popular: id.snapshot.Serial != 0 && sb.s.popularity.noteFork(id.snapshot, tx.Env.Uptime),
 		}, err
 	})
 	call.finish = func(reply proto.Message) { reply.(*api.SandboxSource).Group = sb.s.Owner.Group() }

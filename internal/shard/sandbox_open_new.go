@@ -98,7 +98,7 @@ func (c *openNewCall) takeSource(found *api.SandboxSource, err error) {
 	noteGoneSource(&c.creation, c.source)
 }
 
-func (c *openNewCall) Decide(tx *catalog.Tx) error { return c.s.beginLinking(tx, c.decide) }
+func (c *openNewCall) Decide(tx *catalog.Tx) error { return beginLinking(tx, c.decide) }
 
 func (c *openNewCall) decide(tx *catalog.Tx) (err error) {
 	c.opened, err = sandbox.OpenNew(tx, c.creation, c.earlyHold, tx.LinkAnswer)
@@ -110,7 +110,7 @@ func (c *openNewCall) Reply(ctx context.Context, decided error) (proto.Message, 
 	if c.earlyHold {
 		linksFor = c.creation.Caller
 	}
-	err := c.s.finishLinking(ctx, linksFor, c.decide, decided)
+	err := c.s.Links().finishLinking(ctx, linksFor, c.decide, decided)
 	if to, elsewhere := errors.AsType[sandbox.Elsewhere](err); elsewhere {
 		if batch.WouldWait(ctx) {
 			return nil, ctx.Err()

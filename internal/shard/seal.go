@@ -168,7 +168,7 @@ func (c *sealing) Decide(tx *catalog.Tx) error {
 		tx.AllowEarly() // Nothing is decided, so there is nothing to wait for.
 		return nil
 	}
-	return c.s.beginLinking(tx, c.decide)
+	return beginLinking(tx, c.decide)
 }
 
 func (c *sealing) decide(tx *catalog.Tx) error { return c.decision(tx, c.found) }
@@ -185,7 +185,7 @@ func (c *sealing) conclude(ctx context.Context, decided error) error {
 		}
 		_, decided = decide(ctx, c.s, withoutResult(c.Decide))
 	}
-	err := c.s.finishLinking(ctx, firm, c.decide, decided)
+	err := c.s.Links().finishLinking(ctx, firm, c.decide, decided)
 	switch {
 	case c.storeErr == nil, !errors.Is(err, schema.ErrUnchecked):
 		return err

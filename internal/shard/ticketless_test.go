@@ -31,7 +31,7 @@ var callsAboutHolds = map[string]func(s earlyShard, ticket []byte) (waited bool)
 	"PinForLink": func(s earlyShard, ticket []byte) bool {
 		head := must(s.GetSnapshot(s.t.Context(), &api.GetSnapshotRequest{Snapshot: s.snapshot})).Snapshot.Head
 		pin := &api.PinForLinkRequest{Token: ids.LinkTokenAt(1<<41, 1, 1).String(), Layer: head, MayBeEarly: true, HasTicket: ticket != nil}
-		return s.waits(func() { must(s.PinForLink(s.t.Context(), pin)) })
+		return s.waits(func() { must(s.Links().PinForLink(s.t.Context(), pin)) })
 	},
 	"Release": func(s earlyShard, ticket []byte) bool {
 		hold := must(s.Pin(s.t.Context(), s.pinning(ticket))).Hold

@@ -36,11 +36,11 @@ func TestALinksPinIsEarlyOnlyIfItsShardAsksForThat(t *testing.T) {
 	s.commit(catalogtest.AdmitOthers) // as after a migration
 	head := must(s.GetSnapshot(t.Context(), &api.GetSnapshotRequest{Snapshot: s.snapshot})).Snapshot.Head
 	firm := &api.PinForLinkRequest{Token: ids.LinkTokenAt(1<<41, 1, 1).String(), Layer: head, ForChild: true}
-	if !s.waits(func() { must(s.PinForLink(t.Context(), firm)) }) {
+	if !s.waits(func() { must(s.Links().PinForLink(t.Context(), firm)) }) {
 		t.Error("a link that will never repeat its pin got an early hold")
 	}
 	tentative := &api.PinForLinkRequest{Token: ids.LinkTokenAt(1<<41, 1, 2).String(), Layer: head, ForChild: true, MayBeEarly: true, HasTicket: true}
-	if s.waits(func() { must(s.PinForLink(t.Context(), tentative)) }) {
+	if s.waits(func() { must(s.Links().PinForLink(t.Context(), tentative)) }) {
 		t.Error("a link that can be tentative has waited for the bucket")
 	}
 }

@@ -187,14 +187,18 @@ func (p peers) AddForwarded(_ context.Context, req *api.AddForwardedRequest) (*a
 	return relay(p, ids.Shard(req.Shard), (*shard.Shard).AddForwarded, req, saying("AddForwarded %s", req.Request.Token))
 }
 
+func (p peers) ListUsedTemplates(_ context.Context, req *api.ListUsedTemplatesRequest) (*api.ListUsedTemplatesResponse, error) {
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Links, shard.Links.ListUsedTemplates), req, saying("ListUsedTemplates"))
+}
+
 func (p peers) ExpireForwards(_ context.Context, req *api.ExpireForwardsRequest) (*api.ExpireForwardsResponse, error) {
-	reply, err := relay(p, ids.Shard(req.Shard), (*shard.Shard).ExpireForwards, req, saying("ExpireForwards"))
+	reply, err := relay(p, ids.Shard(req.Shard), of((*shard.Shard).Links, shard.Links.ExpireForwards), req, saying("ExpireForwards"))
 	p.n.w.reachIf(len(reply.GetExpired()) > 0, forwardExpired)
 	return reply, err
 }
 
 func (p peers) PinForLink(_ context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
-	reply, err := relay(p, shardOf(req.Layer), (*shard.Shard).PinForLink, req, saying("PinForLink %s on %s", req.Token, req.Layer))
+	reply, err := relay(p, shardOf(req.Layer), of((*shard.Shard).Links, shard.Links.PinForLink), req, saying("PinForLink %s on %s", req.Token, req.Layer))
 	reason := api.ReasonOf(err)
 	if err == nil {
 		p.n.w.linkHolds = append(p.n.w.linkHolds, reply.Hold.Id)
@@ -207,7 +211,7 @@ func (p peers) PinForLink(_ context.Context, req *api.PinForLinkRequest) (*api.P
 
 func (p peers) ReleaseLink(_ context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
 	p.n.w.reach(linkReleased)
-	reply, err := relay(p, shardOf(req.Hold), (*shard.Shard).ReleaseLink, req, saying("ReleaseLink %s", req.Hold))
+	reply, err := relay(p, shardOf(req.Hold), of((*shard.Shard).Links, shard.Links.ReleaseLink), req, saying("ReleaseLink %s", req.Hold))
 	if w := p.n.w; w.chance(w.mix.Faults.LateBetweenShards) { // even after the faults have ended, which is when most links go
 		return nil, errNoReply
 	}

@@ -83,7 +83,7 @@ func (w *world) releaseOldLinkHolds(holds []string) {
 	var calls []clientCall
 	for _, hold := range slices.Compact(slices.Sorted(slices.Values(holds))) {
 		calls = append(calls, clientCall{shardOf(hold), saying("an old ReleaseLink %s", hold), func(n *node, _ moment) error {
-			_, err := n.ReleaseLink(context.Background(), &api.ReleaseLinkRequest{Hold: hold})
+			_, err := n.Links().ReleaseLink(context.Background(), &api.ReleaseLinkRequest{Hold: hold})
 			return err
 		}})
 	}

@@ -255,7 +255,7 @@ func (c *testCluster) ClearSnapshots(_ context.Context, req *api.ClearSnapshotsR
 // The users' own calls between shards meet no faults.
 
 func (c *testCluster) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
-	reply, err := c.nodeOf(req.Layer).PinForLink(ctx, req)
+	reply, err := c.nodeOf(req.Layer).Links().PinForLink(ctx, req)
 	return reply, shard.Explain(err)
 }
 
