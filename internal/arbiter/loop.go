@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/engine"
 )
@@ -18,16 +19,20 @@ const (
 	maxDecisions, maxWrites, maxBytes = 2048, 16384, engine.CommitBytes
 	// backgroundShare is how many background decisions each group has room for.
 	backgroundShare = 4
+	// maxInFlight is how many groups may be waiting for their commits.
+	maxInFlight = 4
 	// grantsAtOnce is how many grants are decided before the loop looks for other events.
 	grantsAtOnce = 32
 )
 
-// A Loop is an Arbiter for concurrent callers. While one group is being committed, it decides the
-// next one, so the groups grow with the load.
+// A Loop is an Arbiter for concurrent callers. It cuts a group in each beat, so the groups grow with the load.
+// While the node has cores to spare, a commit that takes longer than a beat does not hold up the next one.
 type Loop struct {
 	// CannotAnswer reports whether a quick commit would gain nothing, as in an outage of the bucket. All decisions
 	// then ride. It must not block, and may be nil. Set it before Run.
 	CannotAnswer func() bool
+
+	hasSpareCores func() bool
 
 	order      *Order
 	grants     queue
@@ -39,14 +44,16 @@ type Loop struct {
 	returned chan detour
 
 	// Only Run uses these.
-	open, inFlight []Request // those of the open group, and of the one that is being committed
-	failed         []failure
-	share          int   // how many background decisions the open group has
-	bytes          int   // how many its decisions have written
-	refusal        error // why the last decision is in no group
-	noteRefusal    func(error)
-	chores         choreCredit
-	awaited        bool // the open group has a decision that must not wait for company
+	open        []Request   // those of the open group
+	inFlight    [][]Request // those of the groups that are being committed, oldest first
+	failed      []failure
+	share       int   // how many background decisions the open group has
+	bytes       int   // how many its decisions have written
+	refusal     error // why the last decision is in no group
+	noteRefusal func(error)
+	chores      choreCredit
+	awaited     bool // the open group has a decision that must not wait for company
+	wasAlone    bool // the last group had one decision, and no other was in flight
 }
 
 // NewLoop returns a loop that decides nothing until Run.
@@ -59,6 +66,7 @@ func NewLoop(order *Order) *Loop {
 		fetches:    make(chan struct{}, maxFetches),
 		returned:   make(chan detour),
 	}
+	l.hasSpareCores = threads.HasSpare
 	l.noteRefusal = func(err error) { l.refusal = err }
 	return l
 }
@@ -122,14 +130,13 @@ type result struct {
 // Run decides until ctx ends or a commit fails, and returns why it stopped.
 func (l *Loop) Run(ctx context.Context) error {
 	defer close(l.stopped)
-	cuts := make(chan *Group, 1)
-	results := make(chan result, 1)
+	cuts := make(chan *Group, maxInFlight)
+	results := make(chan result, maxInFlight)
 	defer close(cuts)
 	go func() {
 		for g := range cuts {
-			began := time.Now()
 			err := g.Wait()
-			results <- result{g, err, time.Since(began)}
+			results <- result{g, err, time.Since(g.cut)}
 		}
 	}()
 	var pace pacer
@@ -157,8 +164,8 @@ func (l *Loop) Run(ctx context.Context) error {
 		case r := <-results:
 			pace.note(r.took)
 			l.order.Complete(r.group, r.err)
-			batch.Run(l.inFlight, l.order.Err())
-			l.inFlight = nil
+			batch.Run(l.inFlight[0], l.order.Err())
+			l.inFlight = slices.Delete(l.inFlight, 0, 1)
 		case <-pausing:
 			pausing = nil
 		case <-riding:
@@ -173,14 +180,15 @@ func (l *Loop) Run(ctx context.Context) error {
 			if riding == nil { // All of a node's shards end their rides together, and so share a sync.
 				riding = time.After(batch.UntilNext(longestRide, time.Now()))
 			}
-		} else if l.inFlight == nil && (pausing == nil || l.full()) {
+		} else if l.mayCut(pausing != nil) {
 			l.decideQueued(l.grants.len())
-			if len(l.open) > 1 { // A single caller never waits.
-				pausing = time.After(pace.pause(time.Now()))
-			}
-			cuts <- l.order.Cut()
-			l.inFlight = l.open
-			l.open = make([]Request, 0, len(l.inFlight))
+			l.wasAlone = len(l.open) == 1 && len(l.inFlight) == 0
+			pausing = time.After(pace.pause(time.Now(), l.hasSpareCores()))
+			group := l.order.Cut()
+			group.cut = time.Now()
+			cuts <- group
+			l.inFlight = append(l.inFlight, l.open)
+			l.open = make([]Request, 0, len(l.open))
 			l.share = 0
 			l.bytes = 0
 			l.awaited, rideIsOver, riding = false, false, nil
@@ -188,7 +196,7 @@ func (l *Loop) Run(ctx context.Context) error {
 		batch.Run(l.failed, nil)
 		l.failed = nil
 	}
-	batch.Run(slices.Concat(l.inFlight, l.open, l.grants.close()), l.order.Err())
+	batch.Run(slices.Concat(slices.Concat(l.inFlight...), l.open, l.grants.close()), l.order.Err())
 	return l.order.Err()
 }
 
@@ -205,6 +213,15 @@ func (l *Loop) decideQueued(most int) {
 			l.decide(detour{Request: r, priority: Grant})
 		}
 	}
+}
+
+// mayCut reports whether the open group's commit may begin. A single caller never waits for the beat. A full group
+// waits for the earlier ones, since the engine is then the limit, and more in flight would only make each slower.
+func (l *Loop) mayCut(inBeat bool) bool {
+	if len(l.inFlight) == 0 {
+		return !inBeat || l.wasAlone || l.full()
+	}
+	return !inBeat && !l.full() && len(l.inFlight) < maxInFlight && l.hasSpareCores()
 }
 
 // mayWaitForCompany reports whether the open group is not yet worth a commit.

@@ -97,6 +97,56 @@ func TestNoAnswerLeavesBeforeItsGroupCommits(t *testing.T) {
 	})
 }
 
+func TestASlowCommitHoldsUpTheNextOnlyWhileCoresAreShort(t *testing.T) {
+	for hasSpare, want := range map[bool]int32{false: 1, true: maxInFlight} {
+		synctest.Test(t, func(t *testing.T) {
+			loop, rows := startLoop(t, func(l *Loop) { l.hasSpareCores = func() bool { return hasSpare } })
+			var answers []chan error
+			for range 2 * maxInFlight {
+				answers = append(answers, ask(t, loop, 1))
+				time.Sleep(longestBeat)
+			}
+			if n := rows.commits.Load(); n != want {
+				t.Fatalf("%d commits are in flight, and not %d", n, want)
+			}
+			rows.outcomes <- nil
+			synctest.Wait()
+			if len(answers[0]) != 1 || len(answers[1]) != 0 {
+				t.Fatal("the first commit has not answered its own decision alone")
+			}
+			rows.outcomes <- context.DeadlineExceeded
+			for _, answer := range answers[1:] {
+				if err := <-answer; !errors.Is(err, ErrEnded) {
+					t.Errorf("a decision that follows a failed commit got %v", err)
+				}
+			}
+		})
+	}
+}
+
+func TestADeletionThatMustWaitForALeaseRunsAgainAndHoldsUpNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, rows := startLoop(t)
+		ends, deleted := time.Now().Add(time.Second), make(chan error, 1)
+		go func() {
+			deleted <- loop.Do(t.Context(), Grant, func(tx *catalog.Tx) {
+				if left := time.Until(ends); left > 0 {
+					tx.Abort(catalog.OnLoan{Left: left})
+				}
+			})
+		}()
+		other := ask(t, loop, 1)
+		rows.outcomes <- nil
+		if err := <-other; err != nil || len(deleted) > 0 || !time.Now().Before(ends) {
+			t.Fatalf("the other decision got %v, and the deletion has %d answers", err, len(deleted))
+		}
+		rows.outcomes <- nil
+		if err := <-deleted; err != nil || time.Now().Before(ends) {
+			t.Errorf("the deletion got %v, %v before the lease's end", err, time.Until(ends))
+		}
+	})
+}
+
 func TestAnUnknownOutcomeEndsTheEpoch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop, rows := startLoop(t)

@@ -65,6 +65,7 @@ type Group struct {
 	serials int
 	answers []func(error)
 	wait    func() error
+	cut     time.Time // only a Loop sets it
 }
 
 // Begin takes a new epoch, after which the engine refuses the commits of every earlier arbiter.

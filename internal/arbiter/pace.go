@@ -11,8 +11,8 @@ import (
 // and share its syncs and wake-ups (journal/batched-calls.md).
 const shortestBeat, longestBeat = batch.ShortestBeat, batch.LongestBeat
 
-// A pacer lengthens the node's beat while cores or disks are short. It takes commits that are slower than
-// the quickest recent one for a sign of that.
+// A pacer lengthens the node's beat while cores are short, and commits are slower than the quickest recent one.
+// A network's jitter slows them too, but fewer commits would not help against that (journal/commits-in-flight.md).
 type pacer struct{ quickest, average time.Duration }
 
 func (p *pacer) note(commit time.Duration) {
@@ -27,9 +27,9 @@ func (p *pacer) note(commit time.Duration) {
 }
 
 // pause returns the time until the next beat.
-func (p *pacer) pause(now time.Time) time.Duration {
+func (p *pacer) pause(now time.Time, hasSpareCores bool) time.Duration {
 	beat := max(shortestBeat, batch.NodeTempo.Beat(now))
-	for beat < longestBeat && p.average-p.quickest > beat {
+	for !hasSpareCores && beat < longestBeat && p.average-p.quickest > beat {
 		beat *= 2
 	}
 	return batch.UntilNext(beat, now)

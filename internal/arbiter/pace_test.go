@@ -22,8 +22,12 @@ func TestTheBeatLengthensOnlyWhileCommitsHaveSlowed(t *testing.T) {
 			p.note(step.each)
 		}
 		const late = 300 * time.Microsecond
-		if pause := p.pause(time.Unix(1000, 0).Add(late)); pause != step.beat-late {
+		now := time.Unix(1000, 0).Add(late)
+		if pause := p.pause(now, false); pause != step.beat-late {
 			t.Errorf("after %s the pause is %v", step.what, pause)
+		}
+		if pause := p.pause(now, true); pause != shortestBeat-late {
+			t.Errorf("after %s the pause is %v, with cores to spare", step.what, pause)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -22,6 +23,11 @@ var most = runtime.GOMAXPROCS(0)
 
 // Most returns how many cores the process may use. Size things by this, and not by GOMAXPROCS, which follows the load.
 func Most() int { return most }
+
+var hasSpare atomic.Bool
+
+// HasSpare reports whether the process could well use more CPU. It is false unless Keep runs.
+func HasSpare() bool { return hasSpare.Load() }
 
 const (
 	// With one thread, a sync or a long step in the background would stop all calls.
@@ -48,6 +54,18 @@ const (
 type load struct {
 	cores       float64 // how many were busy, on average
 	woken, late uint64  // in a sample of the goroutines
+}
+
+// A headroom averages the load over about half a second.
+type headroom struct{ cores, woken, late float64 }
+
+// look reports whether the process uses under half of its cores, and others leave it those that it asks for.
+func (h *headroom) look(l load, most int) bool {
+	const looks, mostLate = 10, 0.2
+	h.cores += (l.cores - h.cores) / looks
+	h.woken += (float64(l.woken) - h.woken) / looks
+	h.late += (float64(l.late) - h.late) / looks
+	return h.cores < float64(most)/2 && h.late <= mostLate*h.woken
 }
 
 // A governor has no clock.
@@ -138,11 +156,14 @@ func Keep(ctx context.Context) {
 	cpu := delay.NewCPUMeter(1)
 	waits := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	var before load
+	var room headroom
+	defer hasSpare.Store(false)
 	for wait := lookEvery; clock.Sleep(ctx, wait); {
 		metrics.Read(waits)
 		total := countWaits(waits[0].Value.Float64Histogram())
 		l := load{cpu.Read(time.Now()), total.woken - before.woken, total.late - before.late}
 		before = total
+		hasSpare.Store(room.look(l, most))
 		change(func() {
 			if setting.collected || setting.forCollection > 0 { // A collection fills every idle thread, so only the waits mean anything.
 				l.cores = min(l.cores, wantedUse*float64(g.threads))

@@ -35,7 +35,10 @@ type spare struct {
 	commits int     // since then
 	rate    float64 // of commits, a second
 
-	// The last entry that was sent is being timed until it is committed.
+	newest uint64 // the last entry that was sent
+	sent   time.Time
+
+	// One entry at a time is timed until it is committed. Later ones do not begin the time again, or they would hide its lateness.
 	timed     uint64
 	began     time.Time
 	usual     time.Duration // for an entry that both followers have got
@@ -55,8 +58,11 @@ func (r *replica) sendOrHold(m *pb.Message) {
 		return
 	}
 	now, last := time.Now(), entries[len(entries)-1].GetIndex()
-	if last > s.timed {
-		s.timed, s.began = last, now
+	if last > s.newest {
+		s.newest, s.sent = last, now
+		if s.timed <= r.commit {
+			s.timed, s.began = last, now
+		}
 		s.commits++
 		if now.Sub(s.raced) >= raceEvery && now.After(s.notBefore) {
 			s.beginRace(last, now)
@@ -67,15 +73,21 @@ func (r *replica) sendOrHold(m *pb.Message) {
 		return
 	}
 	r.hold(m)
-	isNewest := last == s.timed && last > r.commit
+	isNewest := last == s.newest && last > r.commit
 	if !isNewest || s.race != 0 || s.heldBytes >= mostHeldBytes {
 		r.sendHeld()
 		return
 	}
+	r.watchLateness()
+}
+
+func (r *replica) watchLateness() {
+	s := &r.spare
+	left := s.patience() - time.Since(s.began)
 	if s.late == nil {
-		s.late = time.AfterFunc(s.patience(), func() { r.drive(r.checkLateness) })
+		s.late = time.AfterFunc(left, func() { r.drive(r.checkLateness) })
 	} else {
-		s.late.Reset(s.patience())
+		s.late.Reset(left)
 	}
 }
 
@@ -154,6 +166,12 @@ func (r *replica) noteCommit() {
 	s.began = time.Time{}
 	if s.late != nil {
 		s.late.Stop()
+	}
+	if s.newest > r.commit {
+		s.timed, s.began = s.newest, s.sent
+		if s.held != nil {
+			r.watchLateness()
+		}
 	}
 }
 
