@@ -13,7 +13,7 @@ Each lets another shard grant the hold, on a link to the snapshot's head. The li
 |---|---|
 | Ask the snapshot's shard for each batch of pins | [Built](#what-was-built). It needs no clock and no new row. That shard answers one empty commit for each borrower and beat, which is 50,000 calls a second with 200 of them. Each pin waits for two commits. |
 | A loan as a row, which a deletion recalls | No clock either. But one dead borrower blocks the deletion, and a borrower that is recovered from the bucket may get its loan back. So a recall would wait for the bucket, and need a tombstone against a late grant. |
-| A lease, like [the all-clear](all-clear.md) | Preferred at first, and not built. The lender answers each borrower twice a second, and a dead one delays nothing. |
+| A lease, like [the all-clear](all-clear.md) | Preferred at first, and [built later](#the-leases). The lender answers each borrower twice a second, and a dead one delays nothing. |
 
 ## The lease
 
@@ -76,3 +76,48 @@ The busier of those shards still got 8,000 pins, 4,900 questions and 450 pins of
 - The links of borrowed pins do not linger, as those of forks do, so they are made again and again.
 - The schedulers' own questions were 0.04 calls for a reference.
 - Most of those templates are too cold to lend. Only a better spread of the templates themselves would help there.
+
+## The leases
+
+The first remedy in that list does not work. With sixty nodes, a node has about 135 borrowed pins a second for one lender, so a call for each 8 ms would carry one or two.
+And each such pin would still wait for two commits. A fifth of all pins are borrowed, so they decided the p99. So the lease was built after all, for each snapshot.
+
+What had made it look dear was that deletion, expiry, retention and purges would each have to wait. But all of them end in `Tx.DeleteSnapshotRow`, and the arbiter can already undo a decision and run it again, for cold rows.
+So that one function recalls the lease and aborts, and the arbiter runs the decision again when the lease has ended. No caller knows of it.
+
+- A lease comes with an all-clear, so a finding waits for it too. Forks use the same leases.
+- A node relies on one for 400 ms from its question, and renews it in the background if it is used in the second half. The renewal reports its pins, so a snapshot that is spread still counts as hot.
+- A new leader waits out its predecessor's leases, but only for heads whose row says that they are lent. It counts from when it serves. The model `lease` fails if it counts from its epoch, since a recovery's original may answer for 3 s more.
+- A pin ends any attempt to replace its snapshot, and a pin under a lease cannot. So an attempt first waits for the leases, and none is given while it is listed. The model needs both.
+- **The promise now rests on the rates of clocks,** which it did not. If they differ by over a fifth, a pin can be granted just after the deletion. Its link still keeps the layers.
+
+The simulation's shards give no leases, as they give no all-clears. A unit test has the real lender and borrower in simulated time, and one end-to-end test deletes a snapshot under a crowd.
+
+These came with it, and were not timed alone.
+
+- **The templates were on two shards because one client had built them,** and a client preferred the shards of its three nodes. New roots now go to any shard. That costs a relay for each, and more pairs of nodes and shards exchange all-clears.
+- The links of borrowed pins linger.
+- A scheduler asks again whether a snapshot is hot after 30 s, or after 5 if its own rate has doubled. It renews its list of open shards in the background, twice a second.
+- **`LookUpHold` had risen with lateness because the benchmark's load changes then,** as I read the code. When all sandboxes are busy, a publish builds on a pin, and cites its hold. A child of a popular layer went to another shard, which had to ask about that hold. It now goes to the hold's shard, if the pin was borrowed.
+- A node spaces out its `ConfirmLosses` to a shard once four are under way. This and the last were not measured under lateness.
+
+Three alternating runs each, on a 32-core machine that ran nothing else, with 30% of all references on one template:
+
+```sh
+tidemark-lab bench --production --large-bucket=false --nodes 14 --shards 14 --layers 300000 --working-set 30000 \
+    --holders 1000 --holds 4000 --workers 12 --rate 10000 --hot-share 0.4 --warmup 8s --duration 8s --where
+```
+
+| | Before | With leases |
+|---|--:|--:|
+| `LookUpSource` a second, on the node with the most | 1,282; 1,525; 1,515 | 93; 132; 94 |
+| Pins a second, likewise; the mean is about 790, with relayed ones | 1,002; 1,066; 1,053 | 937; 925; 887 |
+| A pin's p50, ms | 42.8; 17.0; 17.9 | 13.5; 12.6; 12.9 |
+| Its p99 | 166; 54; 54 | 42; 40; 41 |
+| An add's p99 | 128; 34; 36 | 35; 34; 34 |
+| An open's hold, p99 | 178; 60; 58 | 61; 56; 58 |
+| `GetTopology` for a reference | 0.021; 0.009; 0.008 | 0.003 in each |
+| `ConfirmLosses` for one | 0.030; 0.022; 0.026 | 0.031; 0.032; 0.032 |
+| The nodes' µs for one | 1,546; 1,577; 1,580 | 1,534; 1,573; 1,569 |
+
+In the first run before, the machine was near its limit for a reason that I did not find.

@@ -30,3 +30,16 @@ The new one also has [the calls in batches](cpu-of-the-production-shape.md#the-c
 | Its hold | 10, 21; 23, 43 | 8, 18; 17, 37 |
 
 In the first step there was no clear gain, since no template had had its eight forks yet.
+
+## With many shards
+
+A link lingered for 20 s after its own shard's last fork. With a thousand templates on sixty shards, most pairs see a fork less often than that. On twelve machines there was one `PinForLink` for every two forks, counting those of dying links.
+A fork with a new link takes four commits to its hold, and by arithmetic such forks are about 1% of all holds at the full size. So they would decide the p99.
+
+| Option | |
+|---|---|
+| Linger for five minutes | A deleted template's layers would stay that long. |
+| Ask about each link when it is due | That is about as many calls as making the link again. |
+| **Ask each shard which of its templates are in use** | Chosen. It lists those that are not deleted and were forked in the last 30 s, from anywhere. A shard uses that list for 10 s, and a link on it lingers on from the time of the question. |
+
+So a deleted template's layers still wait 20 s at most, but now also if its last fork was up to 30 s earlier. A shard that does not answer costs its links.
