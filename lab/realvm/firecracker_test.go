@@ -52,6 +52,8 @@ type firecracker struct {
 	*vm
 	dir    string // its working directory, which has the VM's files
 	socket string
+	// prefix leads from where it runs to the VM's files. It is empty outside a jail.
+	prefix string
 }
 
 // launchFirecracker starts one that has no VM yet.
@@ -71,8 +73,28 @@ func (h host) launchFirecrackerIn(dir string) firecracker {
 		cmd.Args = append(cmd.Args, "--seccomp-filter", *seccompFilter)
 	}
 	cmd.Dir = dir
-	f := firecracker{vm: h.spawn(filepath.Base(dir), cmd), dir: dir, socket: socket}
-	f.request.Vmm = &api.CheckpointVolumeRequest_Firecracker{Firecracker: &api.Firecracker{Socket: socket}}
+	return h.awaitFirecracker(cmd, dir, &api.Firecracker{Socket: socket})
+}
+
+// launchJailedFirecracker does as the guide says, with a mount that ends with the process. The VM cannot boot there.
+func (h host) launchJailedFirecracker(volume string) firecracker {
+	const script = `root=$1/${2##*/}/vm/root
+		mkdir -p $root/volume
+		mount --bind $4 $root/volume
+		for library in $(ldd $2 | grep -o '/[^ ]*'); do cp -L --parents $library $root; done
+		[ -z "$5" ] || cp $5 $root/filter
+		exec $3 --id vm --exec-file $2 --uid 1234 --gid 1234 --chroot-base-dir $1 -- --level Error ${5:+--seccomp-filter /filter}`
+	jails, dir := h.tempDir(), h.Path(volume, "")
+	cmd := exec.Command("unshare", "--mount", "sh", "-ec", script, "-", jails, *firecrackerPath, jailerPath(), dir, *seccompFilter)
+	socket := filepath.Join(jails, filepath.Base(*firecrackerPath), "vm/root/run/firecracker.socket")
+	f := h.awaitFirecracker(cmd, dir, &api.Firecracker{Socket: socket, Directory: "/volume"})
+	f.prefix = "volume/"
+	return f
+}
+
+func (h host) awaitFirecracker(cmd *exec.Cmd, dir string, where *api.Firecracker) firecracker {
+	f := firecracker{vm: h.spawn(filepath.Base(dir), cmd), dir: dir, socket: where.Socket}
+	f.request.Vmm = &api.CheckpointVolumeRequest_Firecracker{Firecracker: where}
 	f.setPaused = func(paused bool) { f.check(f.trySetPaused(paused)) }
 	h.await("Firecracker's API", func() bool {
 		_, err := f.tryCall("GET", "/", nil)
@@ -157,7 +179,7 @@ func (f firecracker) boot(size int64) {
 func (f firecracker) tryLoad(resume bool) error {
 	f.checked = f.memorySize(f.dir) - guestsOwnBytes
 	_, err := f.tryCall("PUT", "/snapshot/load", fields{
-		"snapshot_path": "state", "mem_backend": fields{"backend_type": "File", "backend_path": "memory"},
+		"snapshot_path": f.prefix + "state", "mem_backend": fields{"backend_type": "File", "backend_path": f.prefix + "memory"},
 		"track_dirty_pages": true, "resume_vm": resume,
 	})
 	return err

@@ -13,9 +13,21 @@ import (
 func TestFirecrackerRelativesShareMemory(t *testing.T) {
 	r := newFirecrackerRig(t)
 	job := func(r rig) { r.relatives(func(h host, volume string) *vm { return h.runFirecracker(volume).vm }) }
+	jailed := func(r rig) { r.relatives(host.resumeInJail) }
 	r.run("Attached", job)
+	r.run("AttachedInJail", jailed)
 	r.unattached = true
 	r.run("Unattached", job)
+	r.run("UnattachedInJail", jailed)
+}
+
+func (h host) resumeInJail(volume string) *vm {
+	if !hasState(h.Path(volume, "")) {
+		return h.runFirecracker(volume).vm
+	}
+	f := h.launchJailedFirecracker(volume)
+	f.start()
+	return f.vm
 }
 
 func TestQEMURelativesShareMemory(t *testing.T) {
