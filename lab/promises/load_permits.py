@@ -3,11 +3,13 @@
 import base64
 import os
 import random
+import socket
 import ssl
+import struct
 import sys
 
 from boxes import Json, clear_up
-from client import BROKEN_CONNECTION, Agent, Client, Pool, PrefixedRun, Run, b64, transfer
+from client import Agent, Client, PrefixedRun, Run, transfer
 from host import Host
 from load_files import Commands
 from sandbox import Sandbox
@@ -16,6 +18,7 @@ from templates import Files, new_template
 NAMESPACE, PROMISE = "permits", 295
 ADDRESS = "198.18.0.1:7410"  # Nothing listens there, so the agents also meet a dead peer.
 LENGTH = 4096
+RELAYED, OK, ALIVE = 3, 0, 1  # See internal/agent/peers/wire.go.
 
 run = Run(sys.argv[1], "permits")
 calls = PrefixedRun(sys.argv[1], "permits-calls", "Permits.")
@@ -23,23 +26,27 @@ user, cli = Client(calls, "user", key=run.scheduler), Commands(calls)
 reader = Host(calls, "reader", "host")
 
 
-def pool_of(credential: str) -> Pool:
+def tls_of(credential: str) -> ssl.SSLContext:
     tls = ssl.create_default_context()
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE  # A host's certificate names no address, and is made for clients.
     tls.load_cert_chain(run.path("certs", credential + ".pem"))
-    return Pool(tls)
+    return tls
 
 
-pools = {credential: pool_of(credential) for credential in ("api", "host1", "admin")}
+contexts = {credential: tls_of(credential) for credential in ("api", "host1", "admin")}
 
 
 def fetch(host: str, layer: Json, permit: bytes, credential: str = "api") -> bytes | None:
-    url = f"https://198.18.0.{31 + run.hosts.index(host)}:7410/layers/{layer['id']}?offset=0&length={LENGTH}&relay=true"
+    address, name = (f"198.18.0.{31 + run.hosts.index(host)}", 7410), layer["id"].encode()
     try:
-        status, data = pools[credential].exchange(url, "GET", None, {"Tidemark-Permit": b64(permit)}, 2)
-    except BROKEN_CONNECTION:
+        with contexts[credential].wrap_socket(socket.create_connection(address, 2)) as peer, peer.makefile("rb") as answers:
+            peer.sendall(struct.pack(">BIQIBH", RELAYED, 1, 0, LENGTH, len(name), len(permit)) + name + permit)
+            status = ALIVE
+            while status == ALIVE:
+                status, _ = struct.unpack(">BI", answers.read(5))
+            return answers.read(LENGTH) if status == OK else None
+    except (OSError, struct.error):
         return None
-    return data if status == 200 else None
 
 
 def request_for(pinned: Json, layer: Json) -> Json:

@@ -3,15 +3,9 @@ package peers
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"slices"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
@@ -39,10 +33,8 @@ var (
 	errWrong  = errors.New("it has sent wrong bytes")
 )
 
-// A refusal is the status of an answer that has no bytes.
-type refusal int
-
-func (r refusal) Error() string { return http.StatusText(int(r)) }
+// A patience has the constants silence and sendPatience. Tests lengthen them, so that no peer passes for dead on a busy machine.
+type patience struct{ silence, sending time.Duration }
 
 // A peer is another host. The Swarm's lock guards all but address and hash.
 type peer struct {
@@ -52,20 +44,10 @@ type peer struct {
 	// isAside is set from a failure until the pause is over and the peer has answered a ping. So no read waits twice for a dead peer.
 	isAside, isPinged bool
 	pause             pause
+	line              *line // or nil
 }
 
 func newPeer(address string) *peer { return &peer{address: address, hash: hashOf(address)} }
-
-func newClient(credential *certs.Credential) *http.Client {
-	transport := &http.Transport{
-		DisableCompression: true, MaxIdleConnsPerHost: 64, MaxIdleConns: 1024, IdleConnTimeout: idleTimeout / 2,
-		TLSHandshakeTimeout: relayPatience, MaxResponseHeaderBytes: maxHeader,
-	}
-	if credential != nil {
-		transport.TLSClientConfig = credential.HostsTLS()
-	}
-	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-}
 
 // Fetch implements cache.Peers.
 func (s *Swarm) Fetch(ctx context.Context, layer string, p []byte, offset int64) (filled bool) {
@@ -76,21 +58,24 @@ func (s *Swarm) Fetch(ctx context.Context, layer string, p []byte, offset int64)
 	stripe := offset / cache.StripeSize
 	// Those that have failed count as gone. Those that only lack the bytes keep their ranks.
 	var failed, lacking []*member
-	for began := time.Now(); len(failed)+len(lacking) < maxTries && time.Since(began) < 2*s.silence; {
+	for began := time.Now(); len(failed)+len(lacking) < maxTries && time.Since(began) < 2*s.patience.silence; {
 		candidates, relay, permit := s.choose(g, stripe, failed)
 		candidates = slices.DeleteFunc(candidates, func(m *member) bool { return slices.Contains(lacking, m) })
 		if len(candidates) == 0 {
 			return false
 		}
 		to := candidates[0]
-		path := fmt.Sprintf("/layers/%s?offset=%d&length=%d&relay=%t", layer, offset, len(p), relay)
-		switch err := s.get(ctx, to.peer, path, permit, p); {
+		r := request{kind: kindCached, offset: offset, layer: layer, permit: permit}
+		if relay {
+			r.kind = kindRelayed
+		}
+		switch err := s.get(ctx, to.peer, r, p); {
 		case err == nil:
 			s.noteGift(g, to.peer, offset, int64(len(p)))
 			return true
 		case ctx.Err() != nil:
 			return false
-		case err == refusal(statusNotCached), err == refusal(statusBusy):
+		case err == statusNotCached, err == statusBusy:
 			lacking = append(lacking, to)
 		default:
 			s.noteFailure(g, to, err)
@@ -100,7 +85,7 @@ func (s *Swarm) Fetch(ctx context.Context, layer string, p []byte, offset int64)
 	return false
 }
 
-func (s *Swarm) choose(g *group, stripe int64, failed []*member) (to []*member, relay bool, permit string) {
+func (s *Swarm) choose(g *group, stripe int64, failed []*member) (to []*member, relay bool, permit []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	usable := make([]*member, 0, len(g.members))
@@ -118,7 +103,7 @@ func (s *Swarm) choose(g *group, stripe int64, failed []*member) (to []*member, 
 }
 
 func (s *Swarm) ping(p *peer) {
-	err := s.get(context.Background(), p, "/ping", "", nil)
+	err := s.get(context.Background(), p, request{kind: kindPing}, nil)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p.isPinged, p.isAside = false, err != nil
@@ -128,47 +113,14 @@ func (s *Swarm) ping(p *peer) {
 }
 
 // get fills p with the answer to one request.
-func (s *Swarm) get(ctx context.Context, from *peer, path, permit string, p []byte) (err error) {
-	ctx, cancelLate := context.WithTimeoutCause(ctx, relayPatience, errSlow)
-	defer cancelLate()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer func() {
-		if err != nil && ctx.Err() != nil {
-			err = context.Cause(ctx)
-		}
-	}()
-	silent := time.AfterFunc(s.silence, func() { cancel(errSilent) })
-	defer silent.Stop()
-	onBeat := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		silent.Reset(s.silence)
-		return nil
-	}}
-	scheme := "https://"
-	if s.o.Credential == nil {
-		scheme = "http://"
+func (s *Swarm) get(ctx context.Context, from *peer, r request, p []byte) error {
+	s.mu.Lock()
+	if !from.line.isUsable() {
+		from.line = dial(from.address, s.tls)
 	}
-	req, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, onBeat), http.MethodGet, scheme+from.address+path, nil)
-	if err != nil {
-		return err
-	}
-	req.Header.Set(permitHeader, permit)
-	resp, err := s.http.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return refusal(resp.StatusCode)
-	}
-	if resp.ContentLength != int64(len(p)) {
-		return errWrong
-	}
-	silent.Stop()
-	slow := time.AfterFunc(s.sendPatience, func() { cancel(errSlow) })
-	defer slow.Stop()
-	_, err = io.ReadFull(resp.Body, p)
-	return err
+	l := from.line
+	s.mu.Unlock()
+	return l.get(ctx, r, p, s.patience)
 }
 
 // noteFailure takes the error of a request that a peer should have served.
@@ -176,17 +128,15 @@ func (s *Swarm) noteFailure(g *group, m *member, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch err {
-	case refusal(statusNoPermit): // one of the two may not have heard of a new leader
+	case statusNoPermit: // one of the two may not have heard of a new leader
 		g.isOutdated = true
 		fallthrough
-	case refusal(statusNotReading):
+	case statusNotReading:
 		if m.passive.isOver() {
 			m.passive.begin(passivePause)
 		}
 	case errSlow:
 		s.setAside(m.peer, slowPause, err)
-	case errWrong:
-		s.setAside(m.peer, wrongPause, err)
 	default:
 		s.setAside(m.peer, silentPause, err)
 	}

@@ -7,9 +7,8 @@ package peers
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
+	"crypto/tls"
 	"log/slog"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,12 +52,11 @@ type Finder interface {
 
 // A Swarm is one host's part in sharing all its layers. It implements cache.Peers, and is safe for concurrent use.
 type Swarm struct {
-	o    Options
-	log  *slog.Logger
-	self *peer
-	http *http.Client
-	// Tests lengthen these, so that no peer passes for dead on a busy machine.
-	silence, sendPatience time.Duration
+	o        Options
+	log      *slog.Logger
+	self     *peer
+	tls      *tls.Config // or nil
+	patience patience
 
 	fetched, served, failures atomic.Int64
 
@@ -77,7 +75,7 @@ type group struct {
 	members []*member         // in the order in which they came
 	gifts   map[int64][]*gift // by stripe
 
-	permit  string
+	permit  []byte
 	checker permit.Checker
 
 	joinedAt, askedAt, answeredAt time.Time
@@ -89,10 +87,16 @@ type group struct {
 
 // New returns a Swarm that shares no layer yet.
 func New(o Options, log *slog.Logger) *Swarm {
-	return &Swarm{
-		o: o, log: log, self: newPeer(o.Address), http: newClient(o.Credential), silence: silence, sendPatience: sendPatience,
+	s := &Swarm{
+		o: o, log: log, self: newPeer(o.Address), patience: patience{silence, sendPatience},
 		groups: map[string]*group{}, peers: map[string]*peer{},
 	}
+	if o.Credential != nil {
+		s.tls = o.Credential.HostsTLS()
+		s.tls.DynamicRecordSizingDisabled = true // an answer is of no use until all of it has come
+		s.tls.SessionTicketsDisabled = true
+	}
+	return s
 }
 
 // Stats count from New on.
@@ -209,7 +213,7 @@ func (s *Swarm) askShard(finder Finder, groups []*group) {
 // takeAnswer updates a group from a reply, given the places of its readers there.
 func (s *Swarm) takeAnswer(g *group, reply *api.FindPeersResponse, places []uint32) {
 	g.answeredAt = time.Now()
-	g.permit = base64.RawURLEncoding.EncodeToString(reply.Permit)
+	g.permit = reply.Permit
 	g.checker = permit.NewChecker(reply.Key, time.Duration(reply.KeyAgeMs)*time.Millisecond)
 	known := map[string]*member{}
 	for _, m := range g.members {

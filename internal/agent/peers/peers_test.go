@@ -3,12 +3,12 @@ package peers
 import (
 	"bytes"
 	"context"
-	"encoding/base64"
-	"fmt"
+	"crypto/tls"
+	"errors"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -131,7 +131,7 @@ func (f *fleet) startHost() *host {
 	log := slog.New(slog.DiscardHandler)
 	o := Options{Address: listener.Addr().String(), Rate: 1 << 30, Credential: f.issue(certs.Host, "host")}
 	h := &host{fleet: f, Swarm: New(o, log)}
-	h.Swarm.silence, h.sendPatience = f.silence, relayPatience
+	h.patience = patience{f.silence, relayPatience}
 	var err error
 	h.cache, err = cache.Open(f.TempDir(), cache.Options{Peers: h.Swarm, NoHedging: true, Log: log})
 	f.check(err)
@@ -306,19 +306,19 @@ func TestOnlyTheStoreConfirmsBytes(t *testing.T) {
 	}
 }
 
-// request returns the status of one request, or 0 if the connection is refused.
-func (f *fleet) request(to *host, as *certs.Credential, signed []byte, path string) int {
-	asker := newClient(as)
-	defer asker.CloseIdleConnections()
-	req, err := http.NewRequestWithContext(f.Context(), http.MethodGet, "https://"+to.o.Address+path, nil)
-	f.check(err)
-	req.Header.Set(permitHeader, base64.RawURLEncoding.EncodeToString(signed))
-	resp, err := asker.Do(req)
-	if err != nil {
-		return 0
+// errHungUp stands for every failure of a connection.
+var errHungUp = errors.New("the connection has ended")
+
+// request makes one request on a connection of its own.
+func (f *fleet) request(to *host, as *certs.Credential, signed []byte, r request) error {
+	l := dial(to.o.Address, as.HostsTLS())
+	defer l.end(nil)
+	r.kind, r.permit = kindCached, signed
+	err := l.get(f.Context(), r, make([]byte, r.length), to.patience)
+	if _, isAnswer := err.(status); err != nil && !isAnswer {
+		return errHungUp
 	}
-	resp.Body.Close()
-	return resp.StatusCode
+	return err
 }
 
 func TestAHostServesOnlyTheBearerOfAPermit(t *testing.T) {
@@ -332,29 +332,27 @@ func TestAHostServesOnlyTheBearerOfAPermit(t *testing.T) {
 		return signer.Sign(permit.Permit{Credential: c.ID, Address: server.o.Address, Layers: []string{layer}})
 	}
 	good := permitOf(caller, f.layer.Id)
-	path := func(offset, length int64) string {
-		return fmt.Sprintf("/layers/%s?offset=%d&length=%d", f.layer.Id, offset, length)
-	}
+	path := func(offset, length int64) request { return request{layer: f.layer.Id, offset: offset, length: length} }
 	for _, c := range []struct {
 		name   string
 		as     *certs.Credential
 		signed []byte
-		path   string
-		want   int
+		path   request
+		want   error
 	}{
-		{"a good permit", caller, good, path(0, 100), http.StatusOK},
+		{"a good permit", caller, good, path(0, 100), nil},
 		{"no permit", caller, nil, path(0, 100), statusNoPermit},
 		{"another's permit", other, good, path(0, 100), statusNoPermit},
 		{"another layer's permit", caller, permitOf(caller, "another"), path(0, 100), statusNoPermit},
-		{"an unknown layer", caller, permitOf(caller, "another"), "/layers/another?offset=0&length=1", statusNoPermit},
-		{"no host", admin, permitOf(admin, f.layer.Id), path(0, 100), 0},
-		{"another cluster's host", stranger, permitOf(stranger, f.layer.Id), path(0, 100), 0},
-		{"bytes before the layer", caller, good, path(-1, 100), http.StatusBadRequest},
-		{"bytes after the layer", caller, good, path(f.layer.Spec.Size-1, 2), http.StatusBadRequest},
-		{"two stripes", caller, good, path(cache.StripeSize-1, 2), http.StatusBadRequest},
+		{"an unknown layer", caller, permitOf(caller, "another"), request{layer: "another", length: 1}, statusNoPermit},
+		{"no host", admin, permitOf(admin, f.layer.Id), path(0, 100), errHungUp},
+		{"another cluster's host", stranger, permitOf(stranger, f.layer.Id), path(0, 100), errHungUp},
+		{"bytes before the layer", caller, good, path(-1, 100), statusBadRange},
+		{"bytes after the layer", caller, good, path(f.layer.Spec.Size-1, 2), statusBadRange},
+		{"two stripes", caller, good, path(cache.StripeSize-1, 2), statusBadRange},
 	} {
 		if got := f.request(server, c.as, c.signed, c.path); got != c.want {
-			t.Errorf("%s got %d, not %d", c.name, got, c.want)
+			t.Errorf("%s got %v, not %v", c.name, got, c.want)
 		}
 	}
 }
@@ -366,10 +364,23 @@ func TestAHostLearnsOfANewLeaderFromItsCallers(t *testing.T) {
 	f.board.Store(&readers.Board{})
 	caller := f.issue(certs.Host, "caller")
 	signed := f.board.Load().Signer().Sign(permit.Permit{Credential: caller.ID, Address: server.o.Address, Layers: []string{f.layer.Id}})
-	path := "/layers/" + f.layer.Id + "?offset=0&length=1"
-	for deadline := time.Now().Add(time.Minute); f.request(server, caller, signed, path) != http.StatusOK; time.Sleep(20 * time.Millisecond) {
+	path := request{layer: f.layer.Id, length: 1}
+	for deadline := time.Now().Add(time.Minute); f.request(server, caller, signed, path) != nil; time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the new leader's permit is still refused")
 		}
+	}
+}
+
+func TestAHostHangsUpOnAnotherProtocol(t *testing.T) {
+	f := newFleet(t)
+	server := f.startHost()
+	conn, err := tls.Dial("tcp", server.o.Address, f.issue(certs.Host, "caller").HostsTLS())
+	f.check(err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "GET /ping HTTP/1.1\r\nHost: peer\r\n\r\n")
+	f.check(err)
+	if answer, _ := io.ReadAll(conn); len(answer) > 0 {
+		t.Errorf("it answered %q", answer)
 	}
 }
