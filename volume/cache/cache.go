@@ -117,6 +117,9 @@ func Open(dir string, o Options) (*Cache, error) {
 func (c *Cache) Close() error {
 	c.fetcher.close()
 	c.ring.close()
+	if c.disk != nil {
+		c.disk.open.dropAll()
+	}
 	return nil
 }
 

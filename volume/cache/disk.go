@@ -3,13 +3,14 @@ package cache
 import (
 	"bytes"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -48,6 +49,7 @@ type disk struct {
 	device uint64 // of its file system
 	limit  int64
 	log    *slog.Logger
+	open   openFiles
 
 	// space is held while room is made, which can take a while.
 	space     sync.Mutex
@@ -129,7 +131,13 @@ func (d *disk) read(id objectID, s span, p []byte) []byte {
 			into = p[part.start-s.start : part.end-s.start]
 		}
 		own := marks[part.firstPage()-s.firstPage():][:part.pages()]
-		err := readSegment(d.path(id, part.start), part.start%segmentSize, own, into)
+		err := d.useSegment(id, part.start, false, func(fd int, stat *unix.Stat_t) error {
+			err := readSegment(fd, part.start%segmentSize, own, into)
+			if time.Since(time.Unix(stat.Mtim.Unix())) > touchEvery && slices.Contains(own, pageWritten) {
+				_ = unix.Utimes(d.path(id, part.start), nil) // at worst, the file is evicted too soon
+			}
+			return err
+		})
 		if err != nil {
 			clear(own)
 		}
@@ -137,27 +145,17 @@ func (d *disk) read(id objectID, s span, p []byte) []byte {
 	return marks
 }
 
-// readSegment reads the page marks before the bytes. They were written in the opposite order, so a
-// marked page is always complete. It bypasses package os, which makes five more system calls to
-// open a file.
-func readSegment(path string, offset int64, marks, p []byte) error {
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(fd)
-	_, err = unix.Pread(fd, marks, offset/pageSize)
+// useSegment calls do with the file that has an offset of an object.
+func (d *disk) useSegment(id objectID, offset int64, create bool, do func(fd int, stat *unix.Stat_t) error) error {
+	return d.open.use(segmentID{id, offset / segmentSize}, func() string { return d.path(id, offset) }, create, do)
+}
+
+// readSegment reads the page marks before the bytes. They were written in the opposite order, so a marked page is always complete.
+func readSegment(fd int, offset int64, marks, p []byte) error {
+	_, err := unix.Pread(fd, marks, offset/pageSize)
 	last := int64(bytes.LastIndexByte(marks, pageWritten))
-	if err != nil || last < 0 {
+	if err != nil || last < 0 || p == nil {
 		return err
-	}
-	var stat unix.Stat_t
-	err = unix.Fstat(fd, &stat)
-	if err == nil && time.Since(time.Unix(stat.Mtim.Unix())) > touchEvery {
-		_ = unix.Utimes(path, nil) // at worst, the file is evicted too soon
-	}
-	if p == nil {
-		return nil
 	}
 	p = p[:min(int64(len(p)), (last+1)*pageSize-offset%pageSize)]
 	n, err := unix.Pread(fd, p, headerSize+offset)
@@ -178,7 +176,7 @@ func (d *disk) write(id objectID, p []byte, offset int64) (isKept bool) {
 		cost := part.pages()*pageSize + headerSize
 		err := d.reserve(cost)
 		if err == nil {
-			err = d.writeSegment(d.path(id, part.start), part, p[part.start-offset:part.end-offset])
+			err = d.writeSegment(id, part, p[part.start-offset:part.end-offset])
 		}
 		d.record(d.finishWrite(cost), err)
 		isKept = isKept && err == nil
@@ -186,21 +184,32 @@ func (d *disk) write(id objectID, p []byte, offset int64) (isKept bool) {
 	return isKept
 }
 
-func (d *disk) writeSegment(path string, part span, p []byte) error {
-	// O_CREATE locks the whole directory, even if the file exists.
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if errors.Is(err, os.ErrNotExist) {
-		file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	}
-	if err != nil {
-		return err
-	}
+func (d *disk) writeSegment(id objectID, part span, p []byte) error {
 	offset := part.start % segmentSize
-	_, err = file.WriteAt(p, headerSize+offset)
-	if err == nil {
-		_, err = file.WriteAt(bytes.Repeat([]byte{pageWritten}, int(part.pages())), offset/pageSize)
+	err := d.useSegment(id, part.start, true, func(fd int, _ *unix.Stat_t) error {
+		if err := writeAll(fd, p, headerSize+offset); err != nil {
+			return err
+		}
+		return writeAll(fd, bytes.Repeat([]byte{pageWritten}, int(part.pages())), offset/pageSize)
+	})
+	if err != nil {
+		return &fs.PathError{Op: "write", Path: d.path(id, part.start), Err: err}
 	}
-	return errors.Join(err, file.Close())
+	return nil
+}
+
+func writeAll(fd int, p []byte, offset int64) error {
+	for len(p) > 0 {
+		n, err := unix.Pwrite(fd, p, offset)
+		if err == unix.EINTR {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		p, offset = p[n:], offset+int64(n)
+	}
+	return nil
 }
 
 // pauseAfterFailure is how long a disk that has refused a write is left alone.

@@ -120,6 +120,7 @@ func (d *disk) scan() ([]segmentFile, error) {
 
 // evict deletes the files that were used longest ago, until no more than target bytes are left.
 func (d *disk) evict(files []segmentFile, target int64) {
+	defer d.open.dropAll()
 	slices.SortFunc(files, func(a, b segmentFile) int { return a.lastRead.Compare(b.lastRead) })
 	for _, f := range files {
 		if d.used <= target {

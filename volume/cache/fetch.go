@@ -120,11 +120,6 @@ func (r *fetch) dropData() {
 	}
 }
 
-type pageID struct {
-	object objectID
-	number int64
-}
-
 // A fetcher asks the store for each page once, however many chains want it.
 type fetcher struct {
 	disk    *disk
@@ -141,7 +136,7 @@ type fetcher struct {
 
 	mu sync.Mutex
 	// pages has the fetches that are under way, and those in recent.
-	pages map[pageID]*fetch
+	pages pageTable
 	// unwritten has the fetches that have finished, and are not retired yet.
 	unwritten map[*fetch]bool
 	// recent has the latest finished fetches, oldest first. They serve the readers if the disk keeps nothing.
@@ -155,7 +150,7 @@ func newFetcher(d *disk, recentLimit int64, o Options) *fetcher {
 	l := &link{}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &fetcher{
-		disk: d, window: newStoreWindow(), ctx: ctx, cancel: cancel, pages: map[pageID]*fetch{}, recentLimit: recentLimit,
+		disk: d, window: newStoreWindow(), ctx: ctx, cancel: cancel, pages: pageTable{windows: map[windowID]*windowFetches{}}, recentLimit: recentLimit,
 		slots: newSlots(l), link: l, guesses: newGuesses(), isBusy: o.IsBusy, peers: o.Peers,
 		hedging: hedging{enabled: !o.NoHedging, credit: firstHedgeCredit}, unwritten: map[*fetch]bool{},
 	}
@@ -291,7 +286,7 @@ func (f *fetcher) claim(w want, firstPage int64, marks []byte) ([]*fetch, error)
 
 // find returns a fetch of a page that w can use, or nil. The caller holds the lock.
 func (f *fetcher) find(w want, page int64) *fetch {
-	found := f.pages[pageID{w.object.id, page}]
+	found := f.pages.at(w.object.id, page)
 	switch {
 	case found == nil:
 	case found.finished && (w.fresh || found.err != nil):
@@ -309,9 +304,7 @@ func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
 	next := &fetch{object: w.object, started: time.Now(), done: make(chan struct{}), retired: make(chan struct{})}
 	next.fresh, next.asksPeers = w.fresh, w.viaPeers
 	next.span = span{firstPage * pageSize, min(w.object.size, (firstPage+pages)*pageSize)}
-	for page := range pages {
-		f.pages[pageID{w.object.id, firstPage + page}] = next
-	}
+	f.pages.add(next)
 	release := f.slots.occupy(w.object.id, w.priority, next.size())
 	f.running.Go(func() {
 		defer release()
@@ -407,7 +400,7 @@ func (f *fetcher) retire(r *fetch) {
 	defer f.mu.Unlock()
 	delete(f.unwritten, r)
 	if r.err != nil {
-		f.forget(r)
+		f.pages.remove(r)
 		return
 	}
 	f.recent = append(f.recent, r)
@@ -417,16 +410,7 @@ func (f *fetcher) retire(r *fetch) {
 		f.recent[0] = nil
 		f.recent = f.recent[1:]
 		f.recentBytes -= oldest.weight()
-		f.forget(oldest)
+		f.pages.remove(oldest)
 		oldest.dropData()
-	}
-}
-
-func (f *fetcher) forget(r *fetch) {
-	for page := range r.pages() {
-		id := pageID{r.object.id, r.firstPage() + page}
-		if f.pages[id] == r {
-			delete(f.pages, id)
-		}
 	}
 }

@@ -110,7 +110,7 @@ func (f *fetcher) fetchesOf(id objectID, s span) []*fetch {
 	defer f.mu.Unlock()
 	fetches := make([]*fetch, s.pages())
 	for i := range fetches {
-		r := f.pages[pageID{id, s.firstPage() + int64(i)}]
+		r := f.pages.at(id, s.firstPage()+int64(i))
 		if r != nil && (r.finished || !r.asksPeers) {
 			fetches[i] = r
 		}

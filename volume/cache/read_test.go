@@ -253,8 +253,11 @@ func TestManyReadersOfAFailingStore(t *testing.T) {
 		for _, r := range c.fetcher.recent {
 			pages += r.pages()
 		}
+		for _, w := range c.fetcher.pages.windows {
+			pages -= int64(max(w.count, 1))
+		}
 		kept := c.decoded.size + c.fetcher.recentBytes
-		if kept > c.options.MemoryBytes || int64(len(c.fetcher.pages)) > pages || len(c.decoded.entries) != c.decoded.used.Len() || c.fetcher.slots.total.all.slots != 0 {
+		if kept > c.options.MemoryBytes || pages < 0 || len(c.decoded.entries) != c.decoded.used.Len() || c.fetcher.slots.total.all.slots != 0 {
 			t.Errorf("a cache of %d has %d bytes, or has lost room", c.options.MemoryBytes, kept)
 		}
 	}

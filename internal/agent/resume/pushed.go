@@ -28,21 +28,28 @@ type pushedPages struct {
 
 // at returns the state of a page. The caller holds p.mu.
 func (p *pushedPages) at(offset int64) *pageState {
+	return &p.regionOf(offset)[offset%regionSize/pageSize]
+}
+
+func (p *pushedPages) regionOf(offset int64) *[regionPages]pageState {
 	if p.regions == nil {
 		p.regions = map[int64]*[regionPages]pageState{}
 	}
 	if p.regions[offset/regionSize] == nil {
 		p.regions[offset/regionSize] = new([regionPages]pageState)
 	}
-	return &p.regions[offset/regionSize][offset%regionSize/pageSize]
+	return p.regions[offset/regionSize]
 }
 
 // update calls change with the state of each page of a range.
 func (p *pushedPages) update(r layer.Extent, change func(offset int64, state *pageState)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for offset := r.Offset; offset < r.Offset+r.Length; offset += pageSize {
-		change(offset, p.at(offset))
+	for offset := r.Offset; offset < r.Offset+r.Length; {
+		states, regionEnd := p.regionOf(offset), (offset/regionSize+1)*regionSize
+		for ; offset < min(r.Offset+r.Length, regionEnd); offset += pageSize {
+			change(offset, &states[offset%regionSize/pageSize])
+		}
 	}
 }
 
