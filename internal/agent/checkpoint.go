@@ -90,7 +90,7 @@ func (a *agent) take(ctx context.Context, v *volume.Volume, req *api.CheckpointV
 		if req.Template {
 			a.prefetcher.AwaitList(ctx, v)
 		}
-		review <- a.prefetcher.Review(v)
+		review <- a.prefetcher.Review(v, req.Template)
 	}()
 	c, err := a.capture(ctx, v, req)
 	if errors.Is(err, vmm.ErrUntracked) && ctx.Err() != nil { // There was no time left for the other way.

@@ -102,7 +102,11 @@ func (l *learner) watch(pid int, scan Scan) {
 	for {
 		// Order matters most among the first pages, so the scans are frequent at first.
 		age := time.Since(began)
-		if age > watchFor || !clock.Sleep(l.ctx, max(minInterval, age/4)) {
+		interval := max(minInterval, age/4)
+		if l.memory.cores.IsBusy() { // the VM is slower too
+			interval *= 2
+		}
+		if age > watchFor || !clock.Sleep(l.ctx, interval) {
 			return
 		}
 		pages, err := scan()
@@ -145,22 +149,26 @@ func (l *learner) add(pid int, scan Scan, pages []uint32) bool {
 			l.touched = append(l.touched, page)
 		}
 	}
-	return len(l.touched) < maxPages
+	return len(l.touched) < usualPages
 }
 
 // Review looks at a volume's VM, and returns a function that writes a new working set into its next checkpoint, if
 // the present one is out of date. The new set has the pages that the VM has touched, in that order, interleaved
 // with the pages of the inherited set. Neither makes a network request.
-func (p *Prefetcher) Review(v *volume.Volume) (record func(*volume.Checkpoint) error) {
+func (p *Prefetcher) Review(v *volume.Volume, isTemplate bool) (record func(*volume.Checkpoint) error) {
 	keep := func(*volume.Checkpoint) error { return nil }
 	l := p.learnerOf(v)
 	if l == nil || !isClosed(l.memory.listed) || !l.memory.hasData() {
 		return keep
 	}
-	if isDue := l.beginReview(); !isDue {
+	if isDue := l.beginReview(); !isDue && !isTemplate {
 		return keep
 	}
-	for pid, scan := range l.toScan() {
+	limit := max(usualPages, len(l.memory.set))
+	if isTemplate {
+		limit = maxPages
+	}
+	for pid, scan := range l.toScan(limit) {
 		pages, err := scan()
 		// A scan fails if the process is not the VMM or has exited. We then rely on the earlier
 		// scans.
@@ -172,6 +180,7 @@ func (p *Prefetcher) Review(v *volume.Volume) (record func(*volume.Checkpoint) e
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	learnt := l.touched.mergedWith(l.memory.set)
+	learnt = learnt[:min(len(learnt), limit)]
 	if l.current().isNearlyAsGoodAs(learnt) {
 		return keep
 	}
@@ -231,11 +240,11 @@ func (l *learner) current() workingSet {
 }
 
 // toScan returns the processes to scan at a checkpoint. That is the VMM, or all the candidates if
-// the VMM is not known yet. It returns none if the working set is full.
-func (l *learner) toScan() map[int]Scan {
+// the VMM is not known yet. It returns none if limit pages have been seen.
+func (l *learner) toScan(limit int) map[int]Scan {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.touched) == maxPages {
+	if len(l.touched) >= limit {
 		return nil
 	}
 	if l.vmm != 0 {

@@ -162,13 +162,13 @@ func (m *memory) load() error {
 }
 
 // awaitTurn reports whether to push a stage. A busy host waits until its VMs show by their faults that they have
-// got that far. After a while it pushes the stage anyway, unless it is the last, whose pages are then read on faults.
+// got that far. After a while it pushes the stage anyway, unless it is optional, and its pages are then read on faults.
 func (m *memory) awaitTurn(stage int) (isDue bool) {
 	hungryAt := m.faulted.Load() + hungryFaults
 	deadline := time.Now().Add(maxPushDelay)
 	for stage > 0 && m.cores.IsBusy() && m.faulted.Load() < hungryAt {
 		if time.Now().After(deadline) {
-			return stage < lastStage
+			return stage < optionalStage
 		}
 		if !clock.Sleep(m.ctx, turnInterval) {
 			return false

@@ -8,10 +8,12 @@ import (
 
 // stageEnds divides a working set into stages, by the index at which each stage ends. A VM wakes up with
 // the first 6 MiB, or with the first 24 if the set is not exact. The first 48 MiB are what it needs to run a command.
-var stageEnds = [...]int{1536, 6144, 12288, maxPages}
+var stageEnds = [...]int{1536, 6144, 12288, usualPages, maxPages}
 
 const (
 	lastStage = len(stageEnds) - 1
+	// From optionalStage on, a busy host pushes a stage only if its VMs ask for it by their faults.
+	optionalStage = 3
 	// fillStage is the stage of the background fill, which comes after all stages of the working
 	// sets.
 	fillStage = len(stageEnds)

@@ -16,8 +16,10 @@ const (
 	listMagic = "TMW1"
 
 	pageSize = layer.BlockSize
-	// maxPages bounds a working set, to 128 MiB of memory.
-	maxPages = 32 << 10
+	// usualPages bounds a working set to 128 MiB of memory, because a VM that runs for long touches much that a resume does not need.
+	// A template's VM has run just what its forks will, so maxPages lets it and its descendants have 256 MiB.
+	usualPages = 32 << 10
+	maxPages   = 64 << 10
 	// maxListBytes is more than any list of maxPages needs.
 	maxListBytes = 8 * maxPages
 )
