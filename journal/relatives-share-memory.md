@@ -44,6 +44,7 @@ The 48 leaves out the pages of the base that were pushed and that no guest mappe
 The twenty-five files of the problem take 64 MiB in place of 1,600, in a program that sets `TIDEMARK_SHARE_MEMORY`. [On 34 hosts](runs/rollout-with-peers.md#after-those-changes), the last of 544 moves took 12.1 s in place of 31.6.
 
 Real Firecracker 1.16.2, attached and not, and QEMU 7.2 ran three generations of relatives under KVM, with the server killed in each. Every guest verified all its pages.
+Later the same test passed under the jailer, as another user, and with the release's seccomp filter and [the calls that glibc needs](switching-tracking-on.md). Nothing had to change. The release's filter forbids `openat` and a fixed private mapping of a file, but Firecracker installs it on that thread only after it has mapped the memory.
 
 **The kernel's merging** was [tried](../lab/alternatives/ksm/main.go) on eight private mappings of equal files of 16 MiB, under Linux 6.1 with its default pace. While they had only been read, it saved nothing in 30 s. Once every page had been written, it saved 112 of the 128 MiB, after 18 s.
 So it does not help here, and at that pace the 1,600 MiB would take four minutes. It can still merge what guests have written alike, which a base cannot.
@@ -65,4 +66,4 @@ Relatives used to decode a chunk once, and then each push it. One of them now cl
 - Each run costs the VMM's start two stops of its thread, which is 0.1 to 0.2 ms on a busy machine.
 - A checkpoint reads the VMM's list of areas about three times, outside the pause. That now has up to 2,000 more lines. A Firecracker that is not tracked has it read in its pause too.
 - A sandbox that has lived long has more than 1,024 runs, and the short ones are not shared. How much that loses was not measured.
-- The jailer, a Firecracker with its seccomp filter, and QEMU after 7.2 were not run.
+- QEMU after 7.2 was not run, nor the jailer's `--new-pid-ns`.

@@ -1,7 +1,6 @@
 package layer
 
 import (
-	"slices"
 	"sort"
 )
 
@@ -25,14 +24,13 @@ func (x *index) openChunk(chunk *Chunk, buf, stored []byte) (payload []byte, err
 
 // CheckStored verifies the chunks that lie wholly within some stored bytes of layer i, and leaves those bytes as they are.
 func (c *Chain) CheckStored(i int, stored []byte, offset int64) error {
-	buffer := readBuffers.Get().(*[]byte)
-	defer readBuffers.Put(buffer)
+	buffer := chunkBuffers.Get().(*chunkBuffer)
+	defer chunkBuffers.Put(buffer)
 	x := c.indexes[i]
 	first := sort.Search(len(x.chunks), func(n int) bool { return x.chunks[n].Offset >= offset })
 	for n := first; n < len(x.chunks) && x.chunks[n].End() <= offset+int64(len(stored)); n++ {
 		chunk := &x.chunks[n]
-		*buffer = slices.Grow((*buffer)[:0], int(chunk.Stored))
-		if _, err := x.openChunk(chunk, *buffer, stored[chunk.Offset-offset:chunk.End()-offset]); err != nil {
+		if _, err := x.openChunk(chunk, buffer[:], stored[chunk.Offset-offset:chunk.End()-offset]); err != nil {
 			return err
 		}
 	}

@@ -5,7 +5,8 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"sync"
+
+	"github.com/tidemark/tidemark/internal/base/buffers"
 )
 
 const (
@@ -14,9 +15,6 @@ const (
 	// SmallGap is how many unwanted bytes are worth fetching to spare a request.
 	SmallGap = 64 << 10
 )
-
-// readBuffers grow as needed, because a lazy reader makes hundreds of small reads at once.
-var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // SortChunks puts chunks in the order in which they are stored, and drops repeats.
 func SortChunks(chunks []*Chunk) []*Chunk {
@@ -72,35 +70,36 @@ func (c *Chain) Read(ctx context.Context, chunks []*Chunk, use func(chunk *Chunk
 
 // readPayloads is Read without the decompression.
 func (c *Chain) readPayloads(ctx context.Context, chunks []*Chunk, use func(chunk *Chunk, payload []byte) error) error {
-	buffer := readBuffers.Get().(*[]byte)
-	defer readBuffers.Put(buffer)
 	for run := range Runs(chunks, MaxRead, c.maxGap()) {
-		x := c.indexes[run[0].layer]
-		start := run[0].Offset
-		size := run[len(run)-1].End() - start
-		*buffer = slices.Grow((*buffer)[:0], int(size))
-		stored := (*buffer)[:size]
-		var failure error // an error from use, which fetching again would not repair
-		err := c.readVerified(ctx, x.depth, stored, start, func() error {
-			// If the source fetches again and calls this a second time, it resumes at the chunk
-			// that was wrong.
-			for ; len(run) > 0 && failure == nil; run = run[1:] {
-				chunk := run[0]
-				ciphertext := stored[chunk.Offset-start : chunk.End()-start]
-				payload, err := x.openChunk(chunk, ciphertext, ciphertext)
-				if err != nil {
-					return err
-				}
-				failure = use(chunk, payload)
-			}
-			return nil
-		})
-		err = cmp.Or(err, failure)
-		if err != nil {
+		if err := c.readRun(ctx, run, use); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readRun is readPayloads for chunks that one read fetches.
+func (c *Chain) readRun(ctx context.Context, run []*Chunk, use func(chunk *Chunk, payload []byte) error) error {
+	x := c.indexes[run[0].layer]
+	start := run[0].Offset
+	stored := buffers.Take(run[len(run)-1].End() - start)
+	defer buffers.Recycle(stored)
+	var failure error // an error from use, which fetching again would not repair
+	err := c.readVerified(ctx, x.depth, stored, start, func() error {
+		// If the source fetches again and calls this a second time, it resumes at the chunk
+		// that was wrong.
+		for ; len(run) > 0 && failure == nil; run = run[1:] {
+			chunk := run[0]
+			ciphertext := stored[chunk.Offset-start : chunk.End()-start]
+			payload, err := x.openChunk(chunk, ciphertext, ciphertext)
+			if err != nil {
+				return err
+			}
+			failure = use(chunk, payload)
+		}
+		return nil
+	})
+	return cmp.Or(err, failure)
 }
 
 // payloadSum returns the checksum that an index stores for a chunk of size bytes. The payload is

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/base/buffers"
 )
 
 // A sumsWanted asks for consecutive sums from one page of a layer.
@@ -88,10 +90,8 @@ func (p Piece) appendWanted(wanted []sumsWanted, into []Sum) []sumsWanted {
 func (c *Chain) readSums(ctx context.Context, x *index, wanted []sumsWanted) error {
 	start := x.pageOffset(wanted[0].page)
 	size := x.pageOffset(wanted[len(wanted)-1].page+1) - start
-	buffer := readBuffers.Get().(*[]byte)
-	defer readBuffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], int(size))
-	stored := (*buffer)[:size]
+	stored := buffers.Take(size)
+	defer buffers.Recycle(stored)
 	return c.readVerified(ctx, x.depth, stored, x.sumsAt+start, func() error {
 		var page []byte
 		for i, w := range wanted {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/layer"
@@ -92,8 +91,7 @@ type Source struct {
 	objects []object
 	// indexes is set once the chain is open.
 	indexes atomic.Pointer[layer.Chain]
-	// crowdedAt is when it last had to fetch from a layer that a crowd of other hosts reads.
-	crowdedAt atomic.Pointer[time.Time]
+	company atomic.Pointer[company]
 }
 
 func (c *Cache) newSource(hold layer.Source) *Source {

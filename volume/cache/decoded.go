@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"sync"
 
+	"github.com/tidemark/tidemark/internal/base/buffers"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -13,6 +14,9 @@ type chunkID struct {
 	offset int64
 }
 
+// maxSpent is how many spent chunks are kept, for relatives that read them at about the same time.
+const maxSpent = 64
+
 // A chunkCache has the verified, decoded chunks that were used last.
 type chunkCache struct {
 	limit int64
@@ -20,12 +24,14 @@ type chunkCache struct {
 	mu      sync.Mutex
 	entries map[chunkID]*list.Element
 	used    list.List // of decodedChunk, the latest first
-	size    int64
+	// spent has those that probably will not be read again. Reusing their buffers soon spares the process fresh memory.
+	spent list.List
+	size  int64
 }
 
 type decodedChunk struct {
 	id   chunkID
-	data []byte // from takeBuffer
+	data []byte // from buffers.Take
 }
 
 func newChunkCache(limit int64) *chunkCache {
@@ -51,7 +57,7 @@ func (c *chunkCache) read(id chunkID, p []byte, skip int64) bool {
 
 // add keeps a copy of data.
 func (c *chunkCache) add(id chunkID, data []byte) {
-	data = append(takeBuffer(int64(len(data)))[:0], data...)
+	data = append(buffers.Take(int64(len(data)))[:0], data...)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.entries[id] != nil {
@@ -59,10 +65,36 @@ func (c *chunkCache) add(id chunkID, data []byte) {
 	}
 	c.entries[id] = c.used.PushFront(decodedChunk{id, data})
 	c.size += int64(cap(data))
+	for c.size > c.limit && c.spent.Len() > 0 {
+		c.dropOldest(&c.spent)
+	}
 	for c.size > c.limit {
-		oldest := c.used.Remove(c.used.Back()).(decodedChunk)
-		delete(c.entries, oldest.id)
-		c.size -= int64(cap(oldest.data))
-		recycle(oldest.data)
+		c.dropOldest(&c.used)
+	}
+}
+
+func (c *chunkCache) dropOldest(of *list.List) {
+	oldest := of.Remove(of.Back()).(decodedChunk)
+	delete(c.entries, oldest.id)
+	c.size -= int64(cap(oldest.data))
+	buffers.Recycle(oldest.data)
+}
+
+// Spent says that all the bytes of a chunk are in the page cache, so that its decoded copy may go.
+func (c *Chain) Spent(chunk *layer.Chunk) { c.cache.decoded.spend(c.idOf(chunk)) }
+
+func (c *chunkCache) spend(id chunkID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry := c.entries[id]
+	if entry == nil {
+		return
+	}
+	// A list ignores an element of another.
+	c.used.Remove(entry)
+	c.spent.Remove(entry)
+	c.entries[id] = c.spent.PushFront(entry.Value)
+	if c.spent.Len() > maxSpent {
+		c.dropOldest(&c.spent)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/buffers"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -115,7 +116,7 @@ func (r *fetch) weight() int64 { return int64(cap(r.data)) }
 func (r *fetch) dropData() {
 	if r.isOnDisk && r.dataMu.TryLock() {
 		defer r.dataMu.Unlock()
-		recycle(r.data)
+		buffers.Recycle(r.data)
 		r.data = nil
 	}
 }
@@ -211,8 +212,9 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 		return nil, nil
 	}
 	readers := f.peers.Readers(ctx, w.object.source, w.object.place, w.priority != needed)
-	if readers >= crowd {
-		w.object.source.crowdedAt.Store(new(time.Now()))
+	w.object.source.noteReaders(readers)
+	if w.priority == relayed && readers >= throng && !f.lacksRoom() {
+		w.around = w.widened(window, w.object.size)
 	}
 	w.viaPeers = readers > 0 && !w.fresh
 	f.window.admit(ctx, w.priority)
@@ -316,7 +318,7 @@ func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
 func (f *fetcher) run(r *fetch, w want) {
 	defer close(r.retired)
 	defer f.retire(r)
-	data := takeBuffer(r.size())
+	data := buffers.Take(r.size())
 	// Look at the disk again, because another fetch may have finished since the reader looked. From
 	// now on, other readers wait for this fetch instead.
 	lacking := r.span

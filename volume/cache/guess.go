@@ -24,6 +24,8 @@ const (
 	requestWorth = requestSize
 	// A layer with a crowd of other readers is guessed at only on credit too. They have most of it a millisecond away, and each guess costs two hosts.
 	crowd = 2
+	// With a throng of them, only the host that asks the store guesses, and it does so for all. The others fetch ahead only of a disk's streams.
+	throng = 8
 	// maxCredit bounds the credit, and the debt.
 	maxCredit = 4 << 20
 	// maxRemembered is how many windows with unused guesses are remembered, at least. That is 2 GiB.
@@ -110,6 +112,9 @@ func (f *fetcher) mayGuess() bool { return f.guesses.hasCredit() || !f.isStraine
 
 // afford narrows a want to the guess that the host can pay for. It fails if nothing is left.
 func (f *fetcher) afford(w *want, readers int) error {
+	if readers >= throng && w.priority == needed {
+		w.around = span{}
+	}
 	lacksRoom := readers >= crowd || f.lacksRoom()
 	if !lacksRoom && !f.isBusy() {
 		return nil
@@ -150,7 +155,7 @@ const mostWidened = 32
 // guesses have gone unused. It waits for no request, and reports whether it has asked for all of the range.
 func (c *Chain) Guess(ctx context.Context, name string, r layer.Extent) (isWhole bool) {
 	f := c.files[name]
-	if f == nil || !c.cache.fetcher.mayGuess() {
+	if f == nil || c.otherReaders() >= throng || !c.cache.fetcher.mayGuess() {
 		return false
 	}
 	wants := c.plan(f, []layer.Extent{r}, Soon)
@@ -185,8 +190,27 @@ func (c *Chain) AwaitRoom(ctx context.Context) {
 // IsStrained reports whether the host's link, cores or cache are full, or the chain is being fetched in a
 // crowd, so that work on a guess would delay readers.
 func (c *Chain) IsStrained() bool {
-	crowdedAt := c.crowdedAt.Load()
-	return crowdedAt != nil && time.Since(*crowdedAt) < longestTight || c.cache.fetcher.isStrained()
+	return c.otherReaders() >= crowd || c.cache.fetcher.isStrained()
+}
+
+// A company is how many other hosts were reading a layer when this one had to fetch from it.
+type company struct {
+	readers int
+	at      time.Time
+}
+
+// otherReaders returns the largest company that the chain has lately had.
+func (s *Source) otherReaders() int {
+	if last := s.company.Load(); last != nil && time.Since(last.at) < longestTight {
+		return last.readers
+	}
+	return 0
+}
+
+func (s *Source) noteReaders(readers int) {
+	if readers >= crowd && min(readers, throng) >= min(s.otherReaders(), throng) {
+		s.company.Store(&company{readers, time.Now()})
+	}
 }
 
 // HasCrowd reports whether several other hosts read one of the chain's layers.

@@ -205,3 +205,28 @@ func TestAStalledLayerHoldsUpNoReadOrPrefetchOfAnother(t *testing.T) {
 		}
 	})
 }
+
+// emptyHanded is a throng of hosts that have nothing.
+type emptyHanded struct{ noPeers }
+
+func (emptyHanded) Readers(context.Context, *Source, int, bool) int { return throng }
+
+func TestInAThrongOnlyARelayGuesses(t *testing.T) {
+	const size = 16 * mib
+	s := newStore(t, size, 1)
+	c := newCache(t, t.TempDir(), Options{Peers: emptyHanded{}, NoHedging: true})
+	if fetched, needed := s.readScattered(t, c), int64(size/mib*layer.ChunkSize); fetched != needed {
+		t.Errorf("reading %d KiB fetched %d", needed>>10, fetched>>10)
+	}
+
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) { // no request is late here, so the link has room
+		chain, err := newCache(t, dir, Options{Peers: emptyHanded{}}).OpenChain(t.Context(), s)
+		check(t, err)
+		s.fetched.Store(0)
+		check(t, chain.Relay(t.Context(), 0, mib+pageSize, pageSize))
+		if s.fetched.Load() != window {
+			t.Errorf("relaying a page fetched %d bytes", s.fetched.Load())
+		}
+	})
+}

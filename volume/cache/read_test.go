@@ -257,7 +257,7 @@ func TestManyReadersOfAFailingStore(t *testing.T) {
 			pages -= int64(max(w.count, 1))
 		}
 		kept := c.decoded.size + c.fetcher.recentBytes
-		if kept > c.options.MemoryBytes || pages < 0 || len(c.decoded.entries) != c.decoded.used.Len() || c.fetcher.slots.total.all.slots != 0 {
+		if kept > c.options.MemoryBytes || pages < 0 || len(c.decoded.entries) != c.decoded.used.Len()+c.decoded.spent.Len() || c.fetcher.slots.total.all.slots != 0 {
 			t.Errorf("a cache of %d has %d bytes, or has lost room", c.options.MemoryBytes, kept)
 		}
 	}

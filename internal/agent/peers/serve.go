@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"sync"
 	"time"
 	"weak"
 
@@ -17,6 +16,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/buffers"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/security/permit"
@@ -26,7 +26,7 @@ import (
 // These bound what serving takes from the host's own VMs, beside Options.Rate.
 const (
 	maxConnections = 2048
-	maxBuffers     = 32 // of a stripe each
+	maxBuffers     = 32 // each for up to a stripe
 	maxRequests    = 2048
 	idleTimeout    = 2 * time.Minute
 	// turnPatience is how long a request waits for the rate and for a buffer.
@@ -39,11 +39,7 @@ type server struct {
 	cache           *cache.Cache
 	rate            *rate.Limiter
 	requests, turns *semaphore.Weighted
-	buffers         sync.Pool
 }
-
-// A buffer has room for an answer.
-type buffer [answerHeaderSize + cache.StripeSize]byte
 
 // Serve answers other hosts from a cache until ctx ends. While it cannot listen, it sets a problem and tries again.
 func (s *Swarm) Serve(ctx context.Context, from *cache.Cache, problems *health.Registry) {
@@ -69,7 +65,7 @@ func (s *Swarm) Serve(ctx context.Context, from *cache.Cache, problems *health.R
 func (s *Swarm) serve(ctx context.Context, listener net.Listener, from *cache.Cache) error {
 	h := &server{
 		Swarm: s, cache: from, rate: rate.NewLimiter(rate.Limit(s.o.Rate), int(max(s.o.Rate/4, cache.StripeSize))),
-		requests: semaphore.NewWeighted(maxRequests), turns: semaphore.NewWeighted(maxBuffers), buffers: sync.Pool{New: func() any { return new(buffer) }},
+		requests: semaphore.NewWeighted(maxRequests), turns: semaphore.NewWeighted(maxBuffers),
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -151,9 +147,8 @@ func (h *server) serveLayer(ctx context.Context, c *caller, r request) status {
 		return statusBusy
 	}
 	defer h.turns.Release(1)
-	room := h.buffers.Get().(*buffer)
-	defer h.buffers.Put(room)
-	answer := room[:answerHeaderSize+r.length]
+	answer := buffers.Take(answerHeaderSize + r.length)
+	defer buffers.Recycle(answer)
 	data := answer[answerHeaderSize:]
 	if h.cache.ReadCached(turn, g.layer, data, r.offset) != nil || h.vouch(turn, g, data, r.offset) != nil {
 		return lacking

@@ -217,6 +217,9 @@ func (m *memory) pushAround(to *target, offset int64) error {
 		return nil
 	}
 	defer m.pushing.Delete(n)
+	if n.chunk != nil && m.hasAllOf(n.chunk, near) {
+		defer m.chain.Spent(n.chunk)
+	}
 	read := func(p []byte, offset int64) error {
 		_, err := m.image.ReadAt(m.ctx, p, offset)
 		return err
@@ -235,4 +238,15 @@ func (m *memory) pushAround(to *target, offset int64) error {
 		}
 		return nil
 	})
+}
+
+// hasAllOf reports whether all of a chunk lies in a range of the memory file. That of a working set has pages from all over it.
+func (m *memory) hasAllOf(chunk *layer.Chunk, r layer.Extent) bool {
+	var found int64
+	for piece := range m.file().Pieces(r.Offset, r.Length) {
+		if piece.Chunk == chunk {
+			found += piece.Length
+		}
+	}
+	return found >= int64(chunk.Size)
 }
