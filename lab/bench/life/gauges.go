@@ -63,9 +63,9 @@ func describeStore(before, after map[string]int64, seconds float64) *StoreLoad {
 // A reading has totals since the cluster started.
 type reading struct {
 	at            time.Time
-	load, store   time.Duration   // of CPU
-	nodes         []time.Duration // likewise
-	refused       []float64       // by each node; negative if it has not said
+	load, store   time.Duration        // of CPU
+	nodes         []time.Duration      // likewise
+	answers       []map[string]float64 // of each node
 	requests      map[string]int64
 	stolen, all   float64  // the machine's seconds of CPU
 	commits, term []uint64 // of each shard; 0 if no node has said
@@ -102,9 +102,9 @@ func (r *run) read(ctx context.Context) reading {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	asking.Go(func() { now.requests = r.storeRequests(ctx) })
-	now.refused = make([]float64, r.Nodes)
+	now.answers = make([]map[string]float64, r.Nodes)
 	for i, node := range r.cluster.Nodes() {
-		asking.Go(func() { now.refused[i] = meter.Refused(ctx, r.asNode, node.URL) })
+		asking.Go(func() { now.answers[i] = meter.Answers(ctx, r.asNode, node.URL) })
 		asking.Go(func() {
 			status, _ := raft.StatusOf(ctx, r.asNode, node.URL) // A silent node adds nothing.
 			mu.Lock()
@@ -135,7 +135,7 @@ func (r *run) describe(ctx context.Context, step int, before, after reading) Ste
 	cores := func(from, to time.Duration) float64 { return max(0, (to-from).Seconds()) / seconds }
 	s := Step{
 		From: (time.Duration(step) * r.Step).Seconds(), To: (time.Duration(step+1) * r.Step).Seconds(),
-		Offered: map[string]float64{}, Calls: r.record.calls(step, step, r.Step), Unfinished: r.unfinished.Load(),
+		Offered: map[string]float64{}, Answers: map[string]float64{}, Calls: r.record.calls(step, step, r.Step), Unfinished: r.unfinished.Load(),
 		LoadCores: cores(before.load, after.load), StoreCores: cores(before.store, after.store),
 		Commits: float64(growth(before.commits, after.commits)) / seconds, Elections: growth(before.term, after.term),
 	}
@@ -147,8 +147,10 @@ func (r *run) describe(ctx context.Context, step int, before, after reading) Ste
 	}
 	for i, node := range r.cluster.Nodes() {
 		s.Nodes = append(s.Nodes, describeNode(node, cores(before.nodes[i], after.nodes[i])))
-		if before.refused[i] >= 0 {
-			s.Refused += max(0, after.refused[i]-before.refused[i]) / seconds
+		for kind, count := range after.answers[i] {
+			if grown := count - before.answers[i][kind]; grown > 0 && len(before.answers[i]) > 0 {
+				s.Answers[kind] += grown / seconds
+			}
 		}
 	}
 	s.Store = describeStore(before.requests, after.requests, seconds)

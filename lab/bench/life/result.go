@@ -5,6 +5,9 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/api"
 )
 
 // A Result is what a run has measured.
@@ -37,10 +40,10 @@ type Step struct {
 	StoreCores float64    `json:"store_cores"`
 	Stolen     float64    `json:"stolen_share"`
 	Commits    float64    `json:"commits_per_s"`
-	// Refused counts the tries that nodes have answered with overloaded or unavailable. A relayed one counts twice.
-	Refused   float64    `json:"refused_per_s"`
-	Elections uint64     `json:"elections"`
-	Store     *StoreLoad `json:"store,omitempty"`
+	// Answers has the nodes' answers, as meter.Answers names them. A relayed call counts twice.
+	Answers   map[string]float64 `json:"answers_per_s"`
+	Elections uint64             `json:"elections"`
+	Store     *StoreLoad         `json:"store,omitempty"`
 }
 
 // Calls describes one sort of call. The times are of those that were served.
@@ -96,6 +99,13 @@ func (s Step) print(w io.Writer) {
 		}
 		fmt.Fprintf(w, " $%.0f a month\n", s.Store.Dollars)
 	}
+	fmt.Fprint(w, "  answers/s:")
+	for _, kind := range slices.Sorted(maps.Keys(s.Answers)) {
+		if s.Answers[kind] >= 10 {
+			fmt.Fprintf(w, " %s %.0f;", kind, s.Answers[kind])
+		}
+	}
+	fmt.Fprintln(w)
 	printCalls(w, s.Calls)
 }
 
@@ -141,7 +151,7 @@ func (r *Result) printSteps(w io.Writer) {
 		}
 	}
 	row("failed", func(s Step) float64 { return float64(s.failures()) })
-	row("refused/s", func(s Step) float64 { return s.Refused })
+	row("refused/s", func(s Step) float64 { return s.refused() })
 	row("nodes' CPU, %", func(s Step) float64 { return 100 * s.cores() })
 	row("elections", func(s Step) float64 { return float64(s.Elections) })
 }
@@ -156,6 +166,16 @@ func (s Step) failures() (sum int64) {
 		}
 	}
 	return sum
+}
+
+// refused counts the tries that were told to come again.
+func (s Step) refused() (perSecond float64) {
+	for kind, rate := range s.Answers {
+		if _, reason, _ := strings.Cut(kind, " "); api.Reason(reason).Retryable() {
+			perSecond += rate
+		}
+	}
+	return perSecond
 }
 
 func (s Step) cores() (sum float64) {

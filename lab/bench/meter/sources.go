@@ -5,13 +5,13 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"strings"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/procfs"
 	"github.com/prometheus/procfs/blockdevice"
 
-	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/lab/bench/memstore"
 )
 
@@ -74,36 +74,38 @@ func Process(pid int) Source {
 // Node reads how many calls of each method a node has answered, and how long they took there.
 func Node(with *http.Client, url string) Source {
 	return func(ctx context.Context, t Totals) {
-		addCalls(t, callMetrics(ctx, with, url))
+		addCalls(t, readMetrics(ctx, with, url)[callMetric])
 	}
 }
 
-func callMetrics(ctx context.Context, with *http.Client, url string) (metrics []*dto.Metric) {
+const callMetric = "tidemark_call_seconds"
+
+func readMetrics(ctx context.Context, with *http.Client, url string) map[string][]*dto.Metric {
+	metrics := map[string][]*dto.Metric{}
 	get(ctx, with, url+"/metrics", func(body io.Reader) {
 		families := expfmt.NewDecoder(body, expfmt.NewFormat(expfmt.TypeTextPlain))
 		for family := new(dto.MetricFamily); families.Decode(family) == nil; family = new(dto.MetricFamily) {
-			if family.GetName() == "tidemark_call_seconds" {
-				metrics = family.Metric
-			}
+			metrics[family.GetName()] = family.Metric
 		}
 	})
 	return metrics
 }
 
-// Refused returns how many tries a node has told to come again, or -1 if it does not say.
-func Refused(ctx context.Context, with *http.Client, url string) (sum float64) {
-	metrics := callMetrics(ctx, with, url)
-	if metrics == nil {
-		return -1
-	}
-	for _, m := range metrics {
+// Answers counts a node's answers, by keys like "Pin" and "Pin overloaded". Those of its door are "door overloaded". It is empty if the node does not say.
+func Answers(ctx context.Context, with *http.Client, url string) map[string]float64 {
+	metrics := readMetrics(ctx, with, url)
+	answers := map[string]float64{}
+	for _, m := range metrics[callMetric] {
+		var words []string
 		for _, label := range m.Label {
-			if label.GetName() == "reason" && api.Reason(label.GetValue()).Retryable() {
-				sum += float64(m.Histogram.GetSampleCount())
-			}
+			words = append(words, label.GetValue())
 		}
+		answers[strings.TrimSpace(strings.Join(words, " "))] = float64(m.Histogram.GetSampleCount())
 	}
-	return sum
+	for _, m := range metrics["tidemark_calls_turned_away_total"] {
+		answers["door overloaded"] = m.Counter.GetValue()
+	}
+	return answers
 }
 
 func addCalls(t Totals, metrics []*dto.Metric) {
