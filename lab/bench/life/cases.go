@@ -83,8 +83,8 @@ var Cases = []Case{
 		Events: []Event{{10 * time.Second, "freeze-leader", 1}},
 	},
 	{
-		Name: "crowded", About: "Take half of a busy leader's cores; give each node cores of its own",
-		Nodes: 4, Shards: 2, Hosts: 1000, Step: 3 * time.Second, Steps: 10, Patience: 5 * time.Second, Loads: rates{"life": {300}, "pin": {6000}},
+		Name: "crowded", About: "Take two thirds of a busy leader's cores; give each node cores of its own",
+		Nodes: 4, Shards: 2, Hosts: 1000, Step: 3 * time.Second, Steps: 10, Patience: 5 * time.Second, Loads: rates{"life": {200}, "pin": {7000}},
 		Events: []Event{{9 * time.Second, "crowd-leader", 1}},
 	},
 	{

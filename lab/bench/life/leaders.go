@@ -37,7 +37,7 @@ func (r *run) freezeLeader(ctx context.Context, shard int) error {
 	return err
 }
 
-// crowdLeader takes half of each core of a shard's leader until the last step ends, as a neighbour on its host would.
+// crowdLeader takes about two thirds of each core of a shard's leader until the last step ends, as a neighbour on its host would.
 func (r *run) crowdLeader(ctx context.Context, shard int) error {
 	node, err := r.leaderOf(ctx, shard)
 	if err != nil {
@@ -47,9 +47,10 @@ func (r *run) crowdLeader(ctx context.Context, shard int) error {
 	if err := unix.SchedGetaffinity(node.PID(), &cores); err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + cores.Count())
+	threads := 2 * cores.Count()
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + threads)
 	var spinners errgroup.Group
-	for range cores.Count() {
+	for range threads {
 		spinners.Go(func() error {
 			runtime.LockOSThread() // The thread ends with the goroutine, and its cores with it.
 			err := unix.SchedSetaffinity(0, &cores)
