@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tidemark/tidemark/internal/cli"
+	"github.com/tidemark/tidemark/lab/bench/flood"
 	"github.com/tidemark/tidemark/lab/bench/life"
 )
 
@@ -30,6 +31,10 @@ It fails if a promise was broken, or a process that it started has crashed.`
 	for _, c := range life.Cases {
 		cmd.AddCommand(caseCommand(c))
 	}
+	cmd.AddCommand(&cobra.Command{
+		Use: life.FloodCommand[len(life.FloodCommand)-1], Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return flood.Serve(cmd.Context(), args[0]) },
+	})
 	return cmd
 }
 
@@ -55,6 +60,8 @@ func caseCommand(c life.Case) *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.loads, "load", nil, "add or replace a load, as `NAME=RATE,RATE...`, with a rate for each step: life, start (a life that forks and opens in one call), fork, checkpoint, name, hot or pin")
 	flags.StringArrayVar(&f.events, "at", nil, "add an event, as `TIME:VERB=N`: kill, start, freeze-store, thaw-store, freeze-leader, crowd-leader, storm or purge")
+	flags.StringSliceVar(&f.Floods, "floods", f.Floods, "the floods to run in turn; join those to run at once with +, or say thief for all of one machine")
+	flags.BoolVar(&f.FloodAsBystander, "flood-as-bystander", false, "flood from a host that has a sandbox of the tenant whose pins are measured")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply the case's rates, sandboxes and storms by this")
 	flags.DurationVar(&f.Step, "step", f.Step, "how long each step lasts")
 	flags.IntVar(&f.Steps, "steps", f.Steps, "how many steps (default one for each rate)")

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/lab/bench/flood"
 	"github.com/tidemark/tidemark/lab/bench/memstore"
 )
 
@@ -35,11 +36,14 @@ type Case struct {
 	// Rest is the time between the setup and the first step.
 	Rest time.Duration
 	Step time.Duration
-	// Steps defaults to the length of the longest list of rates.
+	// Steps defaults to the length of the longest list of rates, or what the floods need.
 	Steps int
 	// Loads has the arrivals a second of each load, in each step. The last rate goes on.
 	Loads  map[string][]float64
 	Events []Event
+	// Floods run in turn, each for two steps. They come from a third tenant, unless FloodAsBystander is set.
+	Floods           []string
+	FloodAsBystander bool
 	// Patience is how long each call may take.
 	Patience time.Duration
 }
@@ -132,6 +136,10 @@ var Cases = []Case{
 		Events: []Event{{6 * time.Second, "purge", 128}},
 	},
 	{
+		Name: "floods", About: "Have one host or tenant repeat each sort of call as fast as it can",
+		Hosts: 20, Step: 4 * time.Second, Patience: 5 * time.Second, Loads: rates{"life": {20}, "pin": {100}}, Floods: flood.Names(),
+	},
+	{
 		Name: "idle", About: "Measure the cores and the store's bill of 48 nodes that nobody calls",
 		Nodes: 48, Shards: 256, Rest: time.Minute, Step: 30 * time.Second,
 	},
@@ -167,7 +175,7 @@ func (c Case) WithDefaults() Case {
 	c.Step = cmp.Or(c.Step, 10*time.Second)
 	c.Patience = cmp.Or(c.Patience, 30*time.Second)
 	if c.Steps == 0 {
-		c.Steps = 1
+		c.Steps = max(1, stepsForAFlood*len(c.Floods))
 		for _, list := range c.Loads {
 			c.Steps = max(c.Steps, len(list))
 		}
@@ -191,6 +199,14 @@ func (c Case) Validate() error {
 	}
 	if c.Loads["checkpoint"] != nil && c.Open == 0 {
 		return errors.New("the load checkpoint needs open sandboxes")
+	}
+	if stepsForAFlood*len(c.Floods) > c.Steps {
+		return errors.New("each flood needs two steps")
+	}
+	for _, name := range c.Floods {
+		if err := flood.Check(name); err != nil {
+			return err
+		}
 	}
 	for _, e := range c.Events {
 		if err := e.validate(c); err != nil {
@@ -216,4 +232,4 @@ func (c Case) rate(load string, step int) float64 {
 
 func (c Case) length() time.Duration { return time.Duration(c.Steps) * c.Step }
 
-func (c Case) isIdle() bool { return len(c.Loads) == 0 && len(c.Events) == 0 }
+func (c Case) isIdle() bool { return len(c.Loads) == 0 && len(c.Events) == 0 && len(c.Floods) == 0 }

@@ -12,8 +12,9 @@ import (
 
 // A Result is what a run has measured.
 type Result struct {
-	Case  string `json:"case"`
-	Steps []Step `json:"steps"`
+	Case   string        `json:"case"`
+	Steps  []Step        `json:"steps"`
+	Floods []FloodResult `json:"floods,omitempty"`
 	// Calls covers all steps, and the time after them in which the last arrivals ended.
 	Calls   map[string]Calls `json:"calls"`
 	Drained float64          `json:"drained_s"`
@@ -127,7 +128,11 @@ func (r *Result) Print(w io.Writer) {
 	for _, sort := range slices.Sorted(maps.Keys(r.Examples)) {
 		fmt.Fprintf(w, "  an example of %s: %s\n", sort, r.Examples[sort])
 	}
-	r.printSteps(w)
+	if len(r.Floods) > 0 {
+		r.printFloods(w)
+	} else {
+		r.printSteps(w)
+	}
 	for _, violation := range r.FirstViolations {
 		fmt.Fprintln(w, "VIOLATION:", violation)
 	}

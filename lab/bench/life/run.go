@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/lab/bench/flood"
 	"github.com/tidemark/tidemark/lab/bench/memstore"
 	"github.com/tidemark/tidemark/lab/bench/worker"
 	"github.com/tidemark/tidemark/lab/testbed"
@@ -54,6 +55,7 @@ type run struct {
 	doomed        []*box
 	names         [nameCount]name
 	kept, deleted sample
+	stage         flood.Stage
 
 	unfinished         atomic.Int64
 	arrivals, releases sync.WaitGroup
@@ -173,6 +175,9 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.join(ctx, r.Case, r.cluster, r.admin); err != nil {
 		return err
 	}
+	if err := r.prepareFloods(ctx); err != nil {
+		return fmt.Errorf("preparing the floods: %w", err)
+	}
 	r.idleBoxes = make(chan *box, r.Open)
 	r.doomed = make([]*box, r.Doomed)
 	err := worker.Each(ctx, r.Open+r.Doomed, 512, func(ctx context.Context, i int) error {
@@ -204,6 +209,7 @@ func (r *run) measure(ctx context.Context) (*Result, error) {
 	for load := range r.Loads {
 		group.Go(func() error { r.offer(ctx, load); return nil })
 	}
+	group.Go(func() error { return r.runFloods(ctx, result) })
 	for _, e := range r.Events {
 		group.Go(func() error {
 			if err := sleepUntil(ctx, r.record.start(0).Add(e.At)); err != nil {

@@ -1,17 +1,14 @@
-package main
+package flood
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"encoding/json"
 	"fmt"
-	"io"
+	"maps"
 	"net/http"
-	"os"
+	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,12 +16,13 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/transport/mux"
+	"github.com/tidemark/tidemark/lab/bench/worker"
 )
 
-// An attacker is one machine's connection to one node. It never backs off.
-type attacker struct {
+// A caller is one machine's connection to one node. It never backs off.
+type caller struct {
 	machine
-	stage
+	Stage
 	node  string
 	hold  *client.Hold
 	draft *client.Draft
@@ -41,50 +39,50 @@ type flood struct {
 	machines int
 	// atOnce is how many calls each machine keeps in progress on each node.
 	atOnce int
-	call   func(attacker, context.Context) error
+	call   func(caller, context.Context) error
 }
 
 var floods = map[string]flood{
 	"none":       {},
-	"pins":       {1, 2000, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.mux) }},
-	"json":       {1, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.json) }},
-	"adds":       {1, 500, attacker.addMany},
-	"seals":      {1, 500, attacker.sealMissing},
-	"refused":    {1, 2000, attacker.delete},
-	"ungranted":  {1, 2000, attacker.pinWithNoGrant},
-	"topology":   {1, 2000, attacker.topology},
-	"listings":   {1, 100, attacker.list},
-	"names":      {1, 100, attacker.listNames},
-	"pages":      {1, 100, attacker.listLargePages},
-	"plans":      {1, 20, attacker.plan},
-	"holds":      {1, 100, attacker.listLargeHolds},
-	"handshakes": {1, 50, attacker.shakeHands},
-	"labels":     {1, 200, attacker.publishLargeLabels},
-	"terms":      {1, 500, attacker.keepLargeTerms},
-	"rules":      {1, 100, attacker.setRule},
-	"fences":     {1, 100, attacker.registerAndFence},
-	"heartbeats": {1, 500, attacker.heartbeat},
-	"holders":    {1, 100, attacker.listHolders},
-	"renewals":   {1, 200, attacker.renew},
-	"unknown":    {1, 500, attacker.releaseUnknown},
-	"layers":     {1, 500, attacker.getLayer},
-	"snapshots":  {1, 200, attacker.getSnapshot},
-	"resolves":   {1, 200, attacker.getName},
-	"renames":    {1, 200, attacker.setName},
-	"deletions":  {1, 200, attacker.publishAndDelete},
-	"expiries":   {1, 200, attacker.setExpiry},
-	"usage":      {1, 200, attacker.getUsage},
-	"namespaces": {1, 100, attacker.listNamespaces},
-	"large":      {1, 20, attacker.sendLargeRequest},
-	"metrics":    {1, 100, attacker.scrape},
-	"readyz":     {1, 200, attacker.askIfReady},
-	"console":    {1, 200, attacker.loadConsole},
-	"pings":      {1, 20, attacker.ping},
-	"tenant":     {20, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.mux) }},
+	"pins":       {1, 2000, func(a caller, ctx context.Context) error { return a.pin(ctx, a.mux) }},
+	"json":       {1, 200, func(a caller, ctx context.Context) error { return a.pin(ctx, a.json) }},
+	"adds":       {1, 500, caller.addMany},
+	"seals":      {1, 500, caller.sealMissing},
+	"refused":    {1, 2000, caller.delete},
+	"ungranted":  {1, 2000, caller.pinWithNoGrant},
+	"topology":   {1, 2000, caller.topology},
+	"listings":   {1, 100, caller.list},
+	"names":      {1, 100, caller.listNames},
+	"pages":      {1, 100, caller.listLargePages},
+	"plans":      {1, 20, caller.plan},
+	"holds":      {1, 100, caller.listLargeHolds},
+	"handshakes": {1, 50, caller.shakeHands},
+	"labels":     {1, 200, caller.publishLargeLabels},
+	"terms":      {1, 500, caller.keepLargeTerms},
+	"rules":      {1, 100, caller.setRule},
+	"fences":     {1, 100, caller.registerAndFence},
+	"heartbeats": {1, 500, caller.heartbeat},
+	"holders":    {1, 100, caller.listHolders},
+	"renewals":   {1, 200, caller.renew},
+	"unknown":    {1, 500, caller.releaseUnknown},
+	"layers":     {1, 500, caller.getLayer},
+	"snapshots":  {1, 200, caller.getSnapshot},
+	"resolves":   {1, 200, caller.getName},
+	"renames":    {1, 200, caller.setName},
+	"deletions":  {1, 200, caller.publishAndDelete},
+	"expiries":   {1, 200, caller.setExpiry},
+	"usage":      {1, 200, caller.getUsage},
+	"namespaces": {1, 100, caller.listNamespaces},
+	"large":      {1, 20, caller.sendLargeRequest},
+	"metrics":    {1, 100, caller.scrape},
+	"readyz":     {1, 200, caller.askIfReady},
+	"console":    {1, 200, caller.loadConsole},
+	"pings":      {1, 20, caller.ping},
+	"tenant":     {20, 200, func(a caller, ctx context.Context) error { return a.pin(ctx, a.mux) }},
 }
 
 // pin asks for the largest reply, with a URL for each layer.
-func (a attacker) pin(ctx context.Context, node api.RepositoryServiceClient) error {
+func (a caller) pin(ctx context.Context, node api.RepositoryServiceClient) error {
 	pinned, err := node.Pin(ctx, &api.PinRequest{
 		Token: newToken(), Holder: a.ID(), Target: &api.PinRequest_Layer{Layer: a.hold.Head()},
 		CitedHolds: []string{a.hold.ID()}, Presign: true,
@@ -95,7 +93,7 @@ func (a attacker) pin(ctx context.Context, node api.RepositoryServiceClient) err
 	return err
 }
 
-func (a attacker) addMany(ctx context.Context) error {
+func (a caller) addMany(ctx context.Context) error {
 	req := &api.AddLayersRequest{Token: newToken(), Holder: a.ID(), CitedHolds: []string{a.hold.ID()}, Presign: true}
 	for _, source := range layers(60) {
 		req.Layers = append(req.Layers, source.Spec)
@@ -108,32 +106,32 @@ func (a attacker) addMany(ctx context.Context) error {
 }
 
 // sealMissing has a node ask the store about 60 layers that were never uploaded.
-func (a attacker) sealMissing(ctx context.Context) error {
+func (a caller) sealMissing(ctx context.Context) error {
 	_, err := a.mux.Seal(ctx, &api.SealRequest{Layer: a.draft.Head(), CitedHolds: []string{a.draft.ID()}})
 	return err
 }
 
-func (a attacker) delete(ctx context.Context) error {
+func (a caller) delete(ctx context.Context) error {
 	_, err := a.mux.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: a.Snapshot})
 	return err
 }
 
-func (a attacker) pinWithNoGrant(ctx context.Context) error {
+func (a caller) pinWithNoGrant(ctx context.Context) error {
 	_, err := a.mux.Pin(ctx, &api.PinRequest{Token: newToken(), Holder: a.ID(), Target: &api.PinRequest_Snapshot{Snapshot: a.Snapshot}})
 	return err
 }
 
-func (a attacker) topology(ctx context.Context) error {
+func (a caller) topology(ctx context.Context) error {
 	_, err := a.mux.GetTopology(ctx, &api.GetTopologyRequest{})
 	return err
 }
 
-func (a attacker) list(ctx context.Context) error {
+func (a caller) list(ctx context.Context) error {
 	_, err := a.user.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: a.Namespace, PageSize: 1000, Sizes: true})
 	return err
 }
 
-func (a attacker) listLargePages(ctx context.Context) error {
+func (a caller) listLargePages(ctx context.Context) error {
 	_, err := a.user.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: a.Namespace, PageSize: 1000, Labels: map[string]string{"large": "yes"}})
 	return err
 }
@@ -144,22 +142,21 @@ func publishLargePage(ctx context.Context, draft *client.Draft) error {
 	for i := range 31 {
 		labels[fmt.Sprint(i)] = strings.Repeat("x", 1024)
 	}
-	for i := range 1000 {
-		labels["0"] = fmt.Sprint(i)
-		if _, err := draft.Publish(ctx, "", labels); err != nil {
-			return err
-		}
-	}
-	return nil
+	return worker.Each(ctx, fullPage, atOnce, func(ctx context.Context, i int) error {
+		own := maps.Clone(labels)
+		own["0"] = fmt.Sprint(i)
+		_, err := draft.Publish(ctx, "", own)
+		return err
+	})
 }
 
-func (a attacker) listNames(ctx context.Context) error {
+func (a caller) listNames(ctx context.Context) error {
 	_, err := a.user.ListNames(ctx, &api.ListNamesRequest{Prefix: a.Namespace + "/", PageSize: 1000})
 	return err
 }
 
 // publishLargeLabels sends small requests, whose snapshots get large labels from the terms.
-func (a attacker) publishLargeLabels(ctx context.Context) error {
+func (a caller) publishLargeLabels(ctx context.Context) error {
 	_, err := a.mux.Publish(ctx, &api.PublishRequest{
 		Token: newToken(), Holder: a.ID(), Head: a.large.Head(), CitedHolds: []string{a.large.ID()},
 	})
@@ -167,7 +164,7 @@ func (a attacker) publishLargeLabels(ctx context.Context) error {
 }
 
 // keepLargeTerms makes holds that inherit large terms, and never releases them.
-func (a attacker) keepLargeTerms(ctx context.Context) error {
+func (a caller) keepLargeTerms(ctx context.Context) error {
 	_, err := a.mux.Pin(ctx, &api.PinRequest{
 		Token: newToken(), Holder: a.ID(), Target: &api.PinRequest_Layer{Layer: a.large.Head()}, CitedHolds: []string{a.large.ID()},
 	})
@@ -175,7 +172,7 @@ func (a attacker) keepLargeTerms(ctx context.Context) error {
 }
 
 // listLargeHolds makes more such holds, and lists them.
-func (a attacker) listLargeHolds(ctx context.Context) error {
+func (a caller) listLargeHolds(ctx context.Context) error {
 	for range 8 {
 		if err := a.keepLargeTerms(ctx); err != nil {
 			return err
@@ -186,7 +183,7 @@ func (a attacker) listLargeHolds(ctx context.Context) error {
 }
 
 // shakeHands needs no credential.
-func (a attacker) shakeHands(ctx context.Context) error {
+func (a caller) shakeHands(ctx context.Context) error {
 	dialer := tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true}}
 	conn, err := dialer.DialContext(ctx, "tcp", strings.TrimPrefix(a.node, "https://"))
 	if err != nil {
@@ -195,13 +192,13 @@ func (a attacker) shakeHands(ctx context.Context) error {
 	return conn.Close()
 }
 
-func (a attacker) setRule(ctx context.Context) error {
+func (a caller) setRule(ctx context.Context) error {
 	rule := &api.RetentionRule{OlderThanMs: time.Hour.Milliseconds()}
 	_, err := a.rules.SetRetention(ctx, &api.SetRetentionRequest{Token: a.begin(ctx, ""), Namespace: a.Namespace, Rule: rule})
 	return err
 }
 
-func (a attacker) plan(ctx context.Context) error {
+func (a caller) plan(ctx context.Context) error {
 	_, err := a.rules.PlanRetention(ctx, &api.PlanRetentionRequest{Namespace: a.Namespace, Rule: &api.RetentionRule{KeepLast: 1}})
 	return err
 }
@@ -214,7 +211,7 @@ func largeLabels() map[string]string {
 	return labels
 }
 
-func (s stage) newAttackers(ctx context.Context) ([]attacker, error) {
+func (s Stage) newCallers(ctx context.Context) ([]caller, error) {
 	m, err := s.newHost(ctx)
 	if err != nil {
 		return nil, err
@@ -240,56 +237,30 @@ func (s stage) newAttackers(ctx context.Context) ([]attacker, error) {
 		return nil, err
 	}
 	asStranger := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}}
-	var attackers []attacker
+	var callers []caller
 	for _, url := range s.Nodes {
-		a := attacker{
-			machine: m, stage: s, node: url, hold: hold, draft: draft, mux: mux.NewClient(url, asHost),
+		a := caller{
+			machine: m, Stage: s, node: url, hold: hold, draft: draft, mux: mux.NewClient(url, asHost),
 			json: api.NewRepositoryServiceClient(asHost, url, connect.WithProtoJSON()),
 			user: api.NewRepositoryServiceClient(asUser, url), rules: api.NewTenantServiceClient(asUser, url), large: large,
 			asHost: asHost, asStranger: asStranger,
 		}
 		_ = a.topology(ctx) // this opens the mux connection
-		attackers = append(attackers, a)
+		callers = append(callers, a)
 	}
-	return attackers, nil
+	return callers, nil
 }
 
-// runFlood runs the floods that are joined by "+". It prints a line when they begin, and ends them when its
-// input does. Then it prints how many answers of each kind they got in a second.
-func runFlood(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var s stage
-	if err := json.NewDecoder(os.Stdin).Decode(&s); err != nil {
-		return err
+// Names returns the names of all floods.
+func Names() []string { return slices.Sorted(maps.Keys(floods)) }
+
+// Check says what is wrong with a name that is meant for Start.
+func Check(joined string) error {
+	for _, name := range floodsOf(joined) {
+		if _, known := floods[name]; !known {
+			return fmt.Errorf("there is no flood called %q; use thief or any of %v", name, Names())
+		}
 	}
-	calls, err := s.prepareCalls(ctx, floodsOf(*child))
-	if err != nil {
-		return err
-	}
-	time.Sleep(200 * time.Millisecond) // for the mux connections
-	var mu sync.Mutex
-	answers := map[api.Reason]int{}
-	var callers sync.WaitGroup
-	began := time.Now()
-	for _, call := range calls {
-		callers.Go(func() {
-			for err := call(); ctx.Err() == nil; err = call() {
-				mu.Lock()
-				answers[api.ReasonOf(err)]++
-				mu.Unlock()
-			}
-		})
-	}
-	fmt.Println("flooding")
-	_, _ = io.Copy(io.Discard, os.Stdin) // an error ends the flood too
-	cancel()
-	seconds := time.Since(began).Seconds()
-	callers.Wait()
-	for reason, count := range answers {
-		fmt.Printf("%s %.0f  ", string(cmp.Or(reason, "ok")), float64(count)/seconds)
-	}
-	fmt.Println()
 	return nil
 }
 
@@ -307,22 +278,19 @@ func floodsOf(joined string) (names []string) {
 }
 
 // prepareCalls returns a function for each call that some floods keep in progress. The floods share their machines.
-func (s stage) prepareCalls(ctx context.Context, names []string) (calls []func() error, err error) {
-	var attackers []attacker
+func (s Stage) prepareCalls(ctx context.Context, names []string) (calls []func() error, err error) {
+	var callers []caller
 	for _, name := range names {
-		f, known := floods[name]
-		if !known {
-			return nil, fmt.Errorf("there is no flood called %q", name)
-		}
+		f := floods[name]
 		needed := f.machines * len(s.Nodes)
-		for len(attackers) < needed {
-			more, err := s.newAttackers(ctx)
+		for len(callers) < needed {
+			more, err := s.newCallers(ctx)
 			if err != nil {
 				return nil, err
 			}
-			attackers = append(attackers, more...)
+			callers = append(callers, more...)
 		}
-		for _, a := range attackers[:needed] {
+		for _, a := range callers[:needed] {
 			for range f.atOnce {
 				calls = append(calls, func() error { return f.call(a, ctx) })
 			}
