@@ -37,6 +37,8 @@ const (
 	// PeerServiceAddForwardedProcedure is the fully-qualified name of the PeerService's AddForwarded
 	// RPC.
 	PeerServiceAddForwardedProcedure = "/tidemark.v1.PeerService/AddForwarded"
+	// PeerServiceLeaseNameProcedure is the fully-qualified name of the PeerService's LeaseName RPC.
+	PeerServiceLeaseNameProcedure = "/tidemark.v1.PeerService/LeaseName"
 	// PeerServiceListUsedTemplatesProcedure is the fully-qualified name of the PeerService's
 	// ListUsedTemplates RPC.
 	PeerServiceListUsedTemplatesProcedure = "/tidemark.v1.PeerService/ListUsedTemplates"
@@ -202,6 +204,7 @@ const (
 // PeerServiceClient is a client for the tidemark.v1.PeerService service.
 type PeerServiceClient interface {
 	AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error)
+	LeaseName(context.Context, *GetNameRequest) (*LeaseNameResponse, error)
 	ListUsedTemplates(context.Context, *ListUsedTemplatesRequest) (*ListUsedTemplatesResponse, error)
 	ExpireForwards(context.Context, *ExpireForwardsRequest) (*ExpireForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
@@ -281,6 +284,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceAddForwardedProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("AddForwarded")),
+			connect.WithClientOptions(opts...),
+		),
+		leaseName: connect.NewClient[GetNameRequest, LeaseNameResponse](
+			httpClient,
+			baseURL+PeerServiceLeaseNameProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("LeaseName")),
 			connect.WithClientOptions(opts...),
 		),
 		listUsedTemplates: connect.NewClient[ListUsedTemplatesRequest, ListUsedTemplatesResponse](
@@ -661,6 +670,7 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
 	addForwarded          *connect.Client[AddForwardedRequest, AddLayersResponse]
+	leaseName             *connect.Client[GetNameRequest, LeaseNameResponse]
 	listUsedTemplates     *connect.Client[ListUsedTemplatesRequest, ListUsedTemplatesResponse]
 	expireForwards        *connect.Client[ExpireForwardsRequest, ExpireForwardsResponse]
 	pinForLink            *connect.Client[PinForLinkRequest, PinResponse]
@@ -728,6 +738,15 @@ type peerServiceClient struct {
 // AddForwarded calls tidemark.v1.PeerService.AddForwarded.
 func (c *peerServiceClient) AddForwarded(ctx context.Context, req *AddForwardedRequest) (*AddLayersResponse, error) {
 	response, err := c.addForwarded.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LeaseName calls tidemark.v1.PeerService.LeaseName.
+func (c *peerServiceClient) LeaseName(ctx context.Context, req *GetNameRequest) (*LeaseNameResponse, error) {
+	response, err := c.leaseName.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1295,6 +1314,7 @@ func (c *peerServiceClient) FindEventPlace(ctx context.Context, req *FindEventPl
 // PeerServiceHandler is an implementation of the tidemark.v1.PeerService service.
 type PeerServiceHandler interface {
 	AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error)
+	LeaseName(context.Context, *GetNameRequest) (*LeaseNameResponse, error)
 	ListUsedTemplates(context.Context, *ListUsedTemplatesRequest) (*ListUsedTemplatesResponse, error)
 	ExpireForwards(context.Context, *ExpireForwardsRequest) (*ExpireForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
@@ -1370,6 +1390,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceAddForwardedProcedure,
 		svc.AddForwarded,
 		connect.WithSchema(peerServiceMethods.ByName("AddForwarded")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceLeaseNameHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceLeaseNameProcedure,
+		svc.LeaseName,
+		connect.WithSchema(peerServiceMethods.ByName("LeaseName")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceListUsedTemplatesHandler := connect.NewUnaryHandlerSimple(
@@ -1748,6 +1774,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		switch r.URL.Path {
 		case PeerServiceAddForwardedProcedure:
 			peerServiceAddForwardedHandler.ServeHTTP(w, r)
+		case PeerServiceLeaseNameProcedure:
+			peerServiceLeaseNameHandler.ServeHTTP(w, r)
 		case PeerServiceListUsedTemplatesProcedure:
 			peerServiceListUsedTemplatesHandler.ServeHTTP(w, r)
 		case PeerServiceExpireForwardsProcedure:
@@ -1883,6 +1911,10 @@ type UnimplementedPeerServiceHandler struct{}
 
 func (UnimplementedPeerServiceHandler) AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.AddForwarded is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) LeaseName(context.Context, *GetNameRequest) (*LeaseNameResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.LeaseName is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ListUsedTemplates(context.Context, *ListUsedTemplatesRequest) (*ListUsedTemplatesResponse, error) {

@@ -4605,6 +4605,67 @@ func (x *ConfirmLossesResponse) GetAllClear() bool {
 	return false
 }
 
+// Shard 0's answer to a node that resolves one name often.
+type LeaseNameResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leased        bool                   `protobuf:"varint,1,opt,name=leased,proto3" json:"leased,omitempty"` // the node may rely on this answer for a short time; see package loans. If not, it says nothing.
+	Snapshot      string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Group         uint64                 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"` // of shard 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseNameResponse) Reset() {
+	*x = LeaseNameResponse{}
+	mi := &file_peer_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseNameResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseNameResponse) ProtoMessage() {}
+
+func (x *LeaseNameResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseNameResponse.ProtoReflect.Descriptor instead.
+func (*LeaseNameResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *LeaseNameResponse) GetLeased() bool {
+	if x != nil {
+		return x.Leased
+	}
+	return false
+}
+
+func (x *LeaseNameResponse) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *LeaseNameResponse) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 // Asks which of a shard's templates other shards have lately forked or pinned, so that idle links to them are worth keeping.
 type ListUsedTemplatesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4615,7 +4676,7 @@ type ListUsedTemplatesRequest struct {
 
 func (x *ListUsedTemplatesRequest) Reset() {
 	*x = ListUsedTemplatesRequest{}
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4627,7 +4688,7 @@ func (x *ListUsedTemplatesRequest) String() string {
 func (*ListUsedTemplatesRequest) ProtoMessage() {}
 
 func (x *ListUsedTemplatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4640,7 +4701,7 @@ func (x *ListUsedTemplatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsedTemplatesRequest.ProtoReflect.Descriptor instead.
 func (*ListUsedTemplatesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{80}
+	return file_peer_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListUsedTemplatesRequest) GetShard() uint32 {
@@ -4659,7 +4720,7 @@ type ListUsedTemplatesResponse struct {
 
 func (x *ListUsedTemplatesResponse) Reset() {
 	*x = ListUsedTemplatesResponse{}
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4732,7 @@ func (x *ListUsedTemplatesResponse) String() string {
 func (*ListUsedTemplatesResponse) ProtoMessage() {}
 
 func (x *ListUsedTemplatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4745,7 @@ func (x *ListUsedTemplatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsedTemplatesResponse.ProtoReflect.Descriptor instead.
 func (*ListUsedTemplatesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{81}
+	return file_peer_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListUsedTemplatesResponse) GetHeads() []uint64 {
@@ -4705,7 +4766,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4778,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4791,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{82}
+	return file_peer_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -4757,7 +4818,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4769,7 +4830,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4782,7 +4843,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{83}
+	return file_peer_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4815,7 +4876,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4827,7 +4888,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4840,7 +4901,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{84}
+	return file_peer_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4903,7 +4964,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +4976,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +4989,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{85}
+	return file_peer_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4954,7 +5015,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4966,7 +5027,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4979,7 +5040,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{86}
+	return file_peer_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4998,7 +5059,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5010,7 +5071,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5023,7 +5084,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{87}
+	return file_peer_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -5043,7 +5104,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5055,7 +5116,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5068,7 +5129,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{88}
+	return file_peer_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -5096,7 +5157,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5108,7 +5169,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5121,7 +5182,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{89}
+	return file_peer_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -5151,7 +5212,7 @@ type PlanShardDeletionRequest struct {
 
 func (x *PlanShardDeletionRequest) Reset() {
 	*x = PlanShardDeletionRequest{}
-	mi := &file_peer_proto_msgTypes[90]
+	mi := &file_peer_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5163,7 +5224,7 @@ func (x *PlanShardDeletionRequest) String() string {
 func (*PlanShardDeletionRequest) ProtoMessage() {}
 
 func (x *PlanShardDeletionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[90]
+	mi := &file_peer_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5176,7 +5237,7 @@ func (x *PlanShardDeletionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanShardDeletionRequest.ProtoReflect.Descriptor instead.
 func (*PlanShardDeletionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{90}
+	return file_peer_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *PlanShardDeletionRequest) GetShard() uint32 {
@@ -5217,7 +5278,7 @@ type PlanShardDeletionResponse struct {
 
 func (x *PlanShardDeletionResponse) Reset() {
 	*x = PlanShardDeletionResponse{}
-	mi := &file_peer_proto_msgTypes[91]
+	mi := &file_peer_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5229,7 +5290,7 @@ func (x *PlanShardDeletionResponse) String() string {
 func (*PlanShardDeletionResponse) ProtoMessage() {}
 
 func (x *PlanShardDeletionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[91]
+	mi := &file_peer_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5242,7 +5303,7 @@ func (x *PlanShardDeletionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanShardDeletionResponse.ProtoReflect.Descriptor instead.
 func (*PlanShardDeletionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{91}
+	return file_peer_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *PlanShardDeletionResponse) GetPlan() *PlanDeletionResponse {
@@ -5276,7 +5337,7 @@ type NamespaceDeletionPage struct {
 
 func (x *NamespaceDeletionPage) Reset() {
 	*x = NamespaceDeletionPage{}
-	mi := &file_peer_proto_msgTypes[92]
+	mi := &file_peer_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5288,7 +5349,7 @@ func (x *NamespaceDeletionPage) String() string {
 func (*NamespaceDeletionPage) ProtoMessage() {}
 
 func (x *NamespaceDeletionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[92]
+	mi := &file_peer_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5301,7 +5362,7 @@ func (x *NamespaceDeletionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceDeletionPage.ProtoReflect.Descriptor instead.
 func (*NamespaceDeletionPage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{92}
+	return file_peer_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *NamespaceDeletionPage) GetNamespace() string {
@@ -5380,7 +5441,7 @@ type EventPlace struct {
 
 func (x *EventPlace) Reset() {
 	*x = EventPlace{}
-	mi := &file_peer_proto_msgTypes[93]
+	mi := &file_peer_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5392,7 +5453,7 @@ func (x *EventPlace) String() string {
 func (*EventPlace) ProtoMessage() {}
 
 func (x *EventPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[93]
+	mi := &file_peer_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5405,7 +5466,7 @@ func (x *EventPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventPlace.ProtoReflect.Descriptor instead.
 func (*EventPlace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{93}
+	return file_peer_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *EventPlace) GetLineage() uint64 {
@@ -5489,7 +5550,7 @@ type EventCursor struct {
 
 func (x *EventCursor) Reset() {
 	*x = EventCursor{}
-	mi := &file_peer_proto_msgTypes[94]
+	mi := &file_peer_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5501,7 +5562,7 @@ func (x *EventCursor) String() string {
 func (*EventCursor) ProtoMessage() {}
 
 func (x *EventCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[94]
+	mi := &file_peer_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5514,7 +5575,7 @@ func (x *EventCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCursor.ProtoReflect.Descriptor instead.
 func (*EventCursor) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{94}
+	return file_peer_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *EventCursor) GetPlaces() []*EventPlace {
@@ -5542,7 +5603,7 @@ type FindEventPlaceRequest struct {
 
 func (x *FindEventPlaceRequest) Reset() {
 	*x = FindEventPlaceRequest{}
-	mi := &file_peer_proto_msgTypes[95]
+	mi := &file_peer_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5554,7 +5615,7 @@ func (x *FindEventPlaceRequest) String() string {
 func (*FindEventPlaceRequest) ProtoMessage() {}
 
 func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[95]
+	mi := &file_peer_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5567,7 +5628,7 @@ func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindEventPlaceRequest.ProtoReflect.Descriptor instead.
 func (*FindEventPlaceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{95}
+	return file_peer_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *FindEventPlaceRequest) GetShard() uint32 {
@@ -5607,7 +5668,7 @@ type ListShardEventsRequest struct {
 
 func (x *ListShardEventsRequest) Reset() {
 	*x = ListShardEventsRequest{}
-	mi := &file_peer_proto_msgTypes[96]
+	mi := &file_peer_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5619,7 +5680,7 @@ func (x *ListShardEventsRequest) String() string {
 func (*ListShardEventsRequest) ProtoMessage() {}
 
 func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[96]
+	mi := &file_peer_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5632,7 +5693,7 @@ func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardEventsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{96}
+	return file_peer_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListShardEventsRequest) GetShard() uint32 {
@@ -5702,7 +5763,7 @@ type ListShardEventsResponse struct {
 
 func (x *ListShardEventsResponse) Reset() {
 	*x = ListShardEventsResponse{}
-	mi := &file_peer_proto_msgTypes[97]
+	mi := &file_peer_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5714,7 +5775,7 @@ func (x *ListShardEventsResponse) String() string {
 func (*ListShardEventsResponse) ProtoMessage() {}
 
 func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[97]
+	mi := &file_peer_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5727,7 +5788,7 @@ func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardEventsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{97}
+	return file_peer_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ListShardEventsResponse) GetEvents() []*Event {
@@ -5762,7 +5823,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[98]
+	mi := &file_peer_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5774,7 +5835,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[98]
+	mi := &file_peer_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5787,7 +5848,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{98}
+	return file_peer_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -5826,7 +5887,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[99]
+	mi := &file_peer_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5838,7 +5899,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[99]
+	mi := &file_peer_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5851,7 +5912,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{99}
+	return file_peer_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -5902,7 +5963,7 @@ type SnapshotChoice struct {
 
 func (x *SnapshotChoice) Reset() {
 	*x = SnapshotChoice{}
-	mi := &file_peer_proto_msgTypes[100]
+	mi := &file_peer_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5914,7 +5975,7 @@ func (x *SnapshotChoice) String() string {
 func (*SnapshotChoice) ProtoMessage() {}
 
 func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[100]
+	mi := &file_peer_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5927,7 +5988,7 @@ func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChoice.ProtoReflect.Descriptor instead.
 func (*SnapshotChoice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{100}
+	return file_peer_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *SnapshotChoice) GetLabel() string {
@@ -6262,7 +6323,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x06layers\x18\x02 \x03(\tR\x06layers\"L\n" +
 	"\x15ConfirmLossesResponse\x12\x16\n" +
 	"\x06layers\x18\x01 \x03(\tR\x06layers\x12\x1b\n" +
-	"\tall_clear\x18\x02 \x01(\bR\ballClear\"0\n" +
+	"\tall_clear\x18\x02 \x01(\bR\ballClear\"]\n" +
+	"\x11LeaseNameResponse\x12\x16\n" +
+	"\x06leased\x18\x01 \x01(\bR\x06leased\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\x04R\x05group\"0\n" +
 	"\x18ListUsedTemplatesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"1\n" +
 	"\x19ListUsedTemplatesResponse\x12\x14\n" +
@@ -6374,9 +6439,10 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\xd9(\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\xa3)\n" +
 	"\vPeerService\x12P\n" +
-	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12b\n" +
+	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12H\n" +
+	"\tLeaseName\x12\x1b.tidemark.v1.GetNameRequest\x1a\x1e.tidemark.v1.LeaseNameResponse\x12b\n" +
 	"\x11ListUsedTemplates\x12%.tidemark.v1.ListUsedTemplatesRequest\x1a&.tidemark.v1.ListUsedTemplatesResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
 	"\n" +
@@ -6455,7 +6521,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -6538,256 +6604,260 @@ var file_peer_proto_goTypes = []any{
 	(*PresenceReply)(nil),                // 78: tidemark.v1.PresenceReply
 	(*ConfirmLossesRequest)(nil),         // 79: tidemark.v1.ConfirmLossesRequest
 	(*ConfirmLossesResponse)(nil),        // 80: tidemark.v1.ConfirmLossesResponse
-	(*ListUsedTemplatesRequest)(nil),     // 81: tidemark.v1.ListUsedTemplatesRequest
-	(*ListUsedTemplatesResponse)(nil),    // 82: tidemark.v1.ListUsedTemplatesResponse
-	(*ConfirmSuccessorsRequest)(nil),     // 83: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),    // 84: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),             // 85: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                   // 86: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),            // 87: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),        // 88: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),       // 89: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),        // 90: tidemark.v1.ListShardHoldsRequest
-	(*PlanShardDeletionRequest)(nil),     // 91: tidemark.v1.PlanShardDeletionRequest
-	(*PlanShardDeletionResponse)(nil),    // 92: tidemark.v1.PlanShardDeletionResponse
-	(*NamespaceDeletionPage)(nil),        // 93: tidemark.v1.NamespaceDeletionPage
-	(*EventPlace)(nil),                   // 94: tidemark.v1.EventPlace
-	(*EventCursor)(nil),                  // 95: tidemark.v1.EventCursor
-	(*FindEventPlaceRequest)(nil),        // 96: tidemark.v1.FindEventPlaceRequest
-	(*ListShardEventsRequest)(nil),       // 97: tidemark.v1.ListShardEventsRequest
-	(*ListShardEventsResponse)(nil),      // 98: tidemark.v1.ListShardEventsResponse
-	(*ListShardNamespacesRequest)(nil),   // 99: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 100: tidemark.v1.ListShardSnapshotsRequest
-	(*SnapshotChoice)(nil),               // 101: tidemark.v1.SnapshotChoice
-	nil,                                  // 102: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                  // 103: tidemark.v1.NamespaceDeletionPage.NameSumsEntry
-	nil,                                  // 104: tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
-	(*AddLayersRequest)(nil),             // 105: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 106: tidemark.v1.Terms
-	(*Name)(nil),                         // 107: tidemark.v1.Name
-	(*Dropped)(nil),                      // 108: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 109: tidemark.v1.Relative
-	(*Hold)(nil),                         // 110: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 111: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 112: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 113: tidemark.v1.RetentionRule
-	(*HeartbeatRequest)(nil),             // 114: tidemark.v1.HeartbeatRequest
-	(*AnswerRollCallRequest)(nil),        // 115: tidemark.v1.AnswerRollCallRequest
-	(*HeartbeatResponse)(nil),            // 116: tidemark.v1.HeartbeatResponse
-	(*AnswerRollCallResponse)(nil),       // 117: tidemark.v1.AnswerRollCallResponse
-	(*Snapshot)(nil),                     // 118: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 119: tidemark.v1.ListHoldsRequest
-	(*PlanDeletionRequest)(nil),          // 120: tidemark.v1.PlanDeletionRequest
-	(*PlanDeletionResponse)(nil),         // 121: tidemark.v1.PlanDeletionResponse
-	(*DeleteSandboxRequest)(nil),         // 122: tidemark.v1.DeleteSandboxRequest
-	(*Event)(nil),                        // 123: tidemark.v1.Event
-	(*ListNamespacesRequest)(nil),        // 124: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 125: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 126: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 127: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 128: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 129: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 130: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 131: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 132: tidemark.v1.LookUpSourceRequest
-	(*OpenNewSandboxRequest)(nil),        // 133: tidemark.v1.OpenNewSandboxRequest
-	(*PinBaseRequest)(nil),               // 134: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 135: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 136: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 137: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 138: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 139: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 140: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 141: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 142: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 143: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 144: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 145: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 146: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 147: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 148: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 149: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 150: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 151: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 152: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 153: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 154: tidemark.v1.ListNamespacesResponse
+	(*LeaseNameResponse)(nil),            // 81: tidemark.v1.LeaseNameResponse
+	(*ListUsedTemplatesRequest)(nil),     // 82: tidemark.v1.ListUsedTemplatesRequest
+	(*ListUsedTemplatesResponse)(nil),    // 83: tidemark.v1.ListUsedTemplatesResponse
+	(*ConfirmSuccessorsRequest)(nil),     // 84: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),    // 85: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),             // 86: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                   // 87: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),            // 88: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),        // 89: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),       // 90: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),        // 91: tidemark.v1.ListShardHoldsRequest
+	(*PlanShardDeletionRequest)(nil),     // 92: tidemark.v1.PlanShardDeletionRequest
+	(*PlanShardDeletionResponse)(nil),    // 93: tidemark.v1.PlanShardDeletionResponse
+	(*NamespaceDeletionPage)(nil),        // 94: tidemark.v1.NamespaceDeletionPage
+	(*EventPlace)(nil),                   // 95: tidemark.v1.EventPlace
+	(*EventCursor)(nil),                  // 96: tidemark.v1.EventCursor
+	(*FindEventPlaceRequest)(nil),        // 97: tidemark.v1.FindEventPlaceRequest
+	(*ListShardEventsRequest)(nil),       // 98: tidemark.v1.ListShardEventsRequest
+	(*ListShardEventsResponse)(nil),      // 99: tidemark.v1.ListShardEventsResponse
+	(*ListShardNamespacesRequest)(nil),   // 100: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 101: tidemark.v1.ListShardSnapshotsRequest
+	(*SnapshotChoice)(nil),               // 102: tidemark.v1.SnapshotChoice
+	nil,                                  // 103: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                  // 104: tidemark.v1.NamespaceDeletionPage.NameSumsEntry
+	nil,                                  // 105: tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
+	(*AddLayersRequest)(nil),             // 106: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 107: tidemark.v1.Terms
+	(*Name)(nil),                         // 108: tidemark.v1.Name
+	(*Dropped)(nil),                      // 109: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 110: tidemark.v1.Relative
+	(*Hold)(nil),                         // 111: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 112: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 113: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 114: tidemark.v1.RetentionRule
+	(*HeartbeatRequest)(nil),             // 115: tidemark.v1.HeartbeatRequest
+	(*AnswerRollCallRequest)(nil),        // 116: tidemark.v1.AnswerRollCallRequest
+	(*HeartbeatResponse)(nil),            // 117: tidemark.v1.HeartbeatResponse
+	(*AnswerRollCallResponse)(nil),       // 118: tidemark.v1.AnswerRollCallResponse
+	(*Snapshot)(nil),                     // 119: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 120: tidemark.v1.ListHoldsRequest
+	(*PlanDeletionRequest)(nil),          // 121: tidemark.v1.PlanDeletionRequest
+	(*PlanDeletionResponse)(nil),         // 122: tidemark.v1.PlanDeletionResponse
+	(*DeleteSandboxRequest)(nil),         // 123: tidemark.v1.DeleteSandboxRequest
+	(*Event)(nil),                        // 124: tidemark.v1.Event
+	(*ListNamespacesRequest)(nil),        // 125: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 126: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 127: tidemark.v1.Holder
+	(*GetNameRequest)(nil),               // 128: tidemark.v1.GetNameRequest
+	(*CountAnchorsRequest)(nil),          // 129: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 130: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 131: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 132: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 133: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 134: tidemark.v1.LookUpSourceRequest
+	(*OpenNewSandboxRequest)(nil),        // 135: tidemark.v1.OpenNewSandboxRequest
+	(*PinBaseRequest)(nil),               // 136: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 137: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 138: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 139: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 140: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 141: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 142: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 143: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 144: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 145: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 146: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 147: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 148: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 149: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 150: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 151: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 152: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 153: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 154: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 155: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 156: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	105, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	106, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	106, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	106, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	107, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	107, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	16,  // 3: tidemark.v1.ShardLoad.others:type_name -> tidemark.v1.SleepingLoad
 	15,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
 	64,  // 5: tidemark.v1.JoinShardResponse.policies:type_name -> tidemark.v1.AccountPolicy
-	107, // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
-	108, // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	108, // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	109, // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
 	47,  // 8: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	109, // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	110, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	102, // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	111, // 12: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	110, // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	111, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	103, // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	112, // 12: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
 	59,  // 13: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	60,  // 14: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
 	62,  // 15: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
 	64,  // 16: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	63,  // 17: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	64,  // 18: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	112, // 19: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	113, // 20: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	86,  // 21: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	113, // 19: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	114, // 20: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	87,  // 21: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
 	77,  // 22: tidemark.v1.HearHostsRequest.hosts:type_name -> tidemark.v1.Presence
 	78,  // 23: tidemark.v1.HearHostsResponse.hosts:type_name -> tidemark.v1.PresenceReply
-	114, // 24: tidemark.v1.Presence.heartbeat:type_name -> tidemark.v1.HeartbeatRequest
-	115, // 25: tidemark.v1.Presence.roll_call:type_name -> tidemark.v1.AnswerRollCallRequest
-	116, // 26: tidemark.v1.PresenceReply.heartbeat:type_name -> tidemark.v1.HeartbeatResponse
-	117, // 27: tidemark.v1.PresenceReply.roll_call:type_name -> tidemark.v1.AnswerRollCallResponse
-	118, // 28: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	86,  // 29: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	115, // 24: tidemark.v1.Presence.heartbeat:type_name -> tidemark.v1.HeartbeatRequest
+	116, // 25: tidemark.v1.Presence.roll_call:type_name -> tidemark.v1.AnswerRollCallRequest
+	117, // 26: tidemark.v1.PresenceReply.heartbeat:type_name -> tidemark.v1.HeartbeatResponse
+	118, // 27: tidemark.v1.PresenceReply.roll_call:type_name -> tidemark.v1.AnswerRollCallResponse
+	119, // 28: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	87,  // 29: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
 	53,  // 30: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	119, // 31: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	120, // 32: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
-	121, // 33: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
-	118, // 34: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
-	122, // 35: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
-	103, // 36: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
-	104, // 37: tidemark.v1.NamespaceDeletionPage.after_refusals:type_name -> tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
-	94,  // 38: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
-	94,  // 39: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
-	123, // 40: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
-	94,  // 41: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
-	124, // 42: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	125, // 43: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	101, // 44: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	126, // 45: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	120, // 31: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	121, // 32: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
+	122, // 33: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
+	119, // 34: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
+	123, // 35: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
+	104, // 36: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
+	105, // 37: tidemark.v1.NamespaceDeletionPage.after_refusals:type_name -> tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
+	95,  // 38: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
+	95,  // 39: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
+	124, // 40: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
+	95,  // 41: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
+	125, // 42: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	126, // 43: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	102, // 44: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	127, // 45: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
 	1,   // 46: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	81,  // 47: tidemark.v1.PeerService.ListUsedTemplates:input_type -> tidemark.v1.ListUsedTemplatesRequest
-	6,   // 48: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 49: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 50: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	127, // 51: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	128, // 52: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	129, // 53: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	130, // 54: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	131, // 55: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	132, // 56: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	133, // 57: tidemark.v1.PeerService.OpenNewSandbox:input_type -> tidemark.v1.OpenNewSandboxRequest
-	134, // 58: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 59: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 60: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	18,  // 61: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	24,  // 62: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	26,  // 63: tidemark.v1.PeerService.CloseHolder:input_type -> tidemark.v1.CloseHolderRequest
-	20,  // 64: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
-	22,  // 65: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
-	28,  // 66: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	75,  // 67: tidemark.v1.PeerService.HearHosts:input_type -> tidemark.v1.HearHostsRequest
-	55,  // 68: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	135, // 69: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	136, // 70: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 71: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 72: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	30,  // 73: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	32,  // 74: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	34,  // 75: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	36,  // 76: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
-	38,  // 77: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	41,  // 78: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	43,  // 79: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	40,  // 80: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	45,  // 81: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	48,  // 82: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	50,  // 83: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	52,  // 84: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 85: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 86: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 87: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	53,  // 88: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	53,  // 89: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	111, // 90: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	57,  // 91: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	137, // 92: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	58,  // 93: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	65,  // 94: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	67,  // 95: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	69,  // 96: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	71,  // 97: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	83,  // 98: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	73,  // 99: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	79,  // 100: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	85,  // 101: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	88,  // 102: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	90,  // 103: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	100, // 104: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	99,  // 105: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	97,  // 106: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
-	91,  // 107: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
-	96,  // 108: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
-	138, // 109: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	82,  // 110: tidemark.v1.PeerService.ListUsedTemplates:output_type -> tidemark.v1.ListUsedTemplatesResponse
-	7,   // 111: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	139, // 112: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	140, // 113: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 114: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	141, // 115: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	141, // 116: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	142, // 117: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	143, // 118: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	144, // 119: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	139, // 120: tidemark.v1.PeerService.OpenNewSandbox:output_type -> tidemark.v1.PinResponse
-	139, // 121: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 122: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 123: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 124: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 125: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	27,  // 126: tidemark.v1.PeerService.CloseHolder:output_type -> tidemark.v1.CloseHolderResponse
-	21,  // 127: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 128: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	29,  // 129: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	76,  // 130: tidemark.v1.PeerService.HearHosts:output_type -> tidemark.v1.HearHostsResponse
-	56,  // 131: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	145, // 132: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	146, // 133: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	147, // 134: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 135: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	31,  // 136: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	33,  // 137: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	35,  // 138: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	37,  // 139: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
-	39,  // 140: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	42,  // 141: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	44,  // 142: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	148, // 143: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	46,  // 144: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	49,  // 145: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	51,  // 146: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	149, // 147: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	118, // 148: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	118, // 149: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 150: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	54,  // 151: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	54,  // 152: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	150, // 153: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	150, // 154: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	151, // 155: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	61,  // 156: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	66,  // 157: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	68,  // 158: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	70,  // 159: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	72,  // 160: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	84,  // 161: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	74,  // 162: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	80,  // 163: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	87,  // 164: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	89,  // 165: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	152, // 166: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	153, // 167: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	154, // 168: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	98,  // 169: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
-	92,  // 170: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
-	94,  // 171: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
-	109, // [109:172] is the sub-list for method output_type
-	46,  // [46:109] is the sub-list for method input_type
+	128, // 47: tidemark.v1.PeerService.LeaseName:input_type -> tidemark.v1.GetNameRequest
+	82,  // 48: tidemark.v1.PeerService.ListUsedTemplates:input_type -> tidemark.v1.ListUsedTemplatesRequest
+	6,   // 49: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 50: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 51: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	129, // 52: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	130, // 53: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	131, // 54: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	132, // 55: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	133, // 56: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	134, // 57: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	135, // 58: tidemark.v1.PeerService.OpenNewSandbox:input_type -> tidemark.v1.OpenNewSandboxRequest
+	136, // 59: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 60: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 61: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	18,  // 62: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	24,  // 63: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	26,  // 64: tidemark.v1.PeerService.CloseHolder:input_type -> tidemark.v1.CloseHolderRequest
+	20,  // 65: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	22,  // 66: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	28,  // 67: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	75,  // 68: tidemark.v1.PeerService.HearHosts:input_type -> tidemark.v1.HearHostsRequest
+	55,  // 69: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	137, // 70: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	138, // 71: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 72: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 73: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	30,  // 74: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	32,  // 75: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	34,  // 76: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	36,  // 77: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
+	38,  // 78: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	41,  // 79: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	43,  // 80: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	40,  // 81: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	45,  // 82: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	48,  // 83: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	50,  // 84: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	52,  // 85: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 86: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 87: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 88: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	53,  // 89: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	53,  // 90: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	112, // 91: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	57,  // 92: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	139, // 93: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	58,  // 94: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	65,  // 95: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	67,  // 96: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	69,  // 97: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	71,  // 98: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	84,  // 99: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	73,  // 100: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	79,  // 101: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	86,  // 102: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	89,  // 103: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	91,  // 104: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	101, // 105: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	100, // 106: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	98,  // 107: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	92,  // 108: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
+	97,  // 109: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	140, // 110: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	81,  // 111: tidemark.v1.PeerService.LeaseName:output_type -> tidemark.v1.LeaseNameResponse
+	83,  // 112: tidemark.v1.PeerService.ListUsedTemplates:output_type -> tidemark.v1.ListUsedTemplatesResponse
+	7,   // 113: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	141, // 114: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	142, // 115: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 116: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	143, // 117: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	143, // 118: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	144, // 119: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	145, // 120: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	146, // 121: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	141, // 122: tidemark.v1.PeerService.OpenNewSandbox:output_type -> tidemark.v1.PinResponse
+	141, // 123: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 124: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 125: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 126: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 127: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	27,  // 128: tidemark.v1.PeerService.CloseHolder:output_type -> tidemark.v1.CloseHolderResponse
+	21,  // 129: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 130: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	29,  // 131: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	76,  // 132: tidemark.v1.PeerService.HearHosts:output_type -> tidemark.v1.HearHostsResponse
+	56,  // 133: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	147, // 134: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	148, // 135: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	149, // 136: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 137: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	31,  // 138: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	33,  // 139: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	35,  // 140: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	37,  // 141: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
+	39,  // 142: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	42,  // 143: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	44,  // 144: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	150, // 145: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	46,  // 146: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	49,  // 147: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	51,  // 148: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	151, // 149: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	119, // 150: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	119, // 151: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 152: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	54,  // 153: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	54,  // 154: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	152, // 155: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	152, // 156: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	153, // 157: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	61,  // 158: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	66,  // 159: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	68,  // 160: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	70,  // 161: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	72,  // 162: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	85,  // 163: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	74,  // 164: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	80,  // 165: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	88,  // 166: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	90,  // 167: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	154, // 168: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	155, // 169: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	156, // 170: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	99,  // 171: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	93,  // 172: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
+	95,  // 173: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	110, // [110:174] is the sub-list for method output_type
+	46,  // [46:110] is the sub-list for method input_type
 	46,  // [46:46] is the sub-list for extension type_name
 	46,  // [46:46] is the sub-list for extension extendee
 	0,   // [0:46] is the sub-list for field type_name
@@ -6813,7 +6883,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   104,
+			NumMessages:   105,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

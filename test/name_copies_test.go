@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +16,49 @@ import (
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/shard"
 )
+
+func TestNoNodeShowsAPopularNameAsItWasOnceItHasMoved(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 3, 3, time.Hour))
+	const name = "popular:latest"
+	old, latest := w.publish("", 1).Id, w.publish("", 1).Id
+	w.check(failure(w.sdk.SetName(w.ctx, name, old)))
+	peers := api.NewPeerServiceClient(http.DefaultClient, w.cluster.Nodes()[0].URL)
+	eventually(w, "the name can be leased", func() bool {
+		lease, _ := peers.LeaseName(w.ctx, &api.GetNameRequest{Name: name})
+		return lease.GetLeased() && lease.Snapshot == old
+	})
+
+	var hasMoved atomic.Bool
+	var warm, crowd sync.WaitGroup
+	for _, node := range slices.Repeat(w.cluster.Nodes(), 8) {
+		reader := api.NewRepositoryServiceClient(http.DefaultClient, node.URL)
+		warm.Add(1)
+		isWarm := sync.OnceFunc(warm.Done)
+		crowd.Go(func() {
+			defer isWarm()
+			for reads := 1; w.ctx.Err() == nil; reads++ {
+				isLater := hasMoved.Load()
+				reply, err := reader.GetName(w.ctx, &api.GetNameRequest{Name: name})
+				if err == nil && isLater {
+					if reply.Snapshot != latest {
+						t.Errorf("%s shows the name as it was", node.URL)
+					}
+					return
+				}
+				if reads == 30 {
+					isWarm()
+				}
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+	}
+	warm.Wait()
+	_, err := w.sdk.SetName(w.ctx, name, latest)
+	hasMoved.Store(true)
+	crowd.Wait()
+	w.check(err)
+}
 
 func TestANameIsPinnedWithoutShardZero(t *testing.T) {
 	t.Parallel()

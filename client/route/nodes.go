@@ -130,6 +130,9 @@ func (r *Router) chooseFor(l lane, leader, failed *node, now time.Time) *node {
 	if l == heartbeats && len(r.nodes) > mostForDirectHeartbeats {
 		return r.other(r.relay, failed, now)
 	}
+	if l == nameReads && leader != nil && !leader.preferred { // However many there are, since a relay resolves a popular name by itself.
+		return r.other(r.relay, failed, now)
+	}
 	return r.choose(leader, failed, now)
 }
 

@@ -56,6 +56,7 @@ type Order struct {
 	open         *Group
 	failed       error
 	backlog      backlog
+	hasServed    bool
 	uncommitted  int // how many serials the groups that are not known to be committed have taken
 }
 
@@ -137,6 +138,10 @@ func (o *Order) decide(decide func(*catalog.Tx), answer func(error)) {
 	o.uncommitted += tx.Issued()
 	o.open.serials += tx.Issued()
 	o.rows.Keep()
+	if !o.hasServed && o.settings.Leases != nil && o.state.Serving() == nil {
+		o.hasServed = true
+		o.settings.Leases.Begin()
+	}
 	o.open.answers = append(o.open.answers, answer)
 	o.backlog.add(1, uptime)
 }

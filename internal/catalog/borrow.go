@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"errors"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -21,37 +20,6 @@ type Lent struct {
 	Refusal error
 	// Popular says that the link should linger.
 	Popular bool
-}
-
-// An OnLoan error aborts a decision that would delete a snapshot which other shards may still pin without asking.
-// The arbiter runs it again once the time has passed.
-type OnLoan struct{ Left time.Duration }
-
-func (OnLoan) Error() string {
-	return "other shards may grant pins of the snapshot for another moment; retry"
-}
-
-// RecallLeases returns how long the deletion of a snapshot must wait for its leases, and keeps it from getting new ones.
-func RecallLeases(v *schema.View, state *schema.State, leases schema.Leases, id ids.Snapshot) time.Duration {
-	const untilServing = 500 * time.Millisecond
-	if leases == nil {
-		return 0
-	}
-	isLent := func() bool {
-		snapshot, gone := v.BriefSnapshot(id)
-		if gone != nil {
-			return v.Err() != nil
-		}
-		layer, _ := v.LayerOrLink(snapshot.Head.Serial)
-		return layer.Lent || v.Err() != nil
-	}
-	if state.Serving() == nil {
-		return leases.Recall(id.Serial, isLent)
-	}
-	if isLent() { // The history that this one replaces may still be giving leases.
-		return untilServing
-	}
-	return 0
 }
 
 // borrow decides a new pin on another shard's snapshot. The error may be NeedLink.

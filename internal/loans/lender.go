@@ -1,8 +1,9 @@
-// Package loans lets a shard promise, for a short time, that it will not delete a popular snapshot.
+// Package loans lets a shard promise, for a short time, that it will not delete a popular snapshot, or move a popular name.
 //
 // Other shards grant pins and forks of such a snapshot on their links to its head, and must know that it is not deleted.
 // An answer that comes with a lease spares them the question until the lease ends. In return, a decision that would
 // delete the snapshot recalls the lease, and runs only once that has ended. The links keep the bytes whatever the clocks do.
+// A name's lease is one more of its copies (I11), and is withdrawn with them in the same way.
 // lab/model/lease.go checks this, and journal/hot-snapshots.md has the reasons.
 package loans
 
@@ -19,14 +20,14 @@ const (
 	lasts = allclear.Lasts
 	// relied is how long after its question a node relies on the answer. It is shorter, in case the two clocks' rates differ.
 	relied = lasts * 4 / 5
-	// recallLasts is how long a recalled snapshot gets no new lease. It leaves a slow deletion time to run again.
+	// recallLasts is how long a recalled subject gets no new lease. It leaves a slow deletion time to run again.
 	recallLasts = 10 * time.Second
-	// mostLeases bounds the snapshots that a shard leases, and those that a node has leases of.
+	// mostLeases bounds the subjects that a shard leases, and those that a node has leases of.
 	mostLeases = 4096
 )
 
 // A Lender gives the leases of one epoch of a shard. Its zero value is ready, and a nil Lender gives none.
-// Snapshots are named by their serials. Call its methods only while the shard serves, since no other leader answers then.
+// A subject is a snapshot's serial, or a names.LeaseKey. Call its methods only while the shard serves, since no other leader answers then.
 type Lender struct {
 	mu sync.Mutex
 	// inheritedEnd is when the leases of earlier leaders have certainly ended. The first call sets it.
@@ -46,14 +47,20 @@ func (l *Lender) lock() time.Time {
 	return now
 }
 
-// Offer reports whether an answer may come with a lease. Call it in the decision that reads the snapshot.
-func (l *Lender) Offer(snapshot uint64) bool {
+// Begin begins to wait out the leases of earlier leaders, as the first call of another method would.
+func (l *Lender) Begin() {
+	l.lock()
+	defer l.mu.Unlock()
+}
+
+// Offer reports whether an answer may come with a lease. Call it in the decision that reads the subject.
+func (l *Lender) Offer(subject uint64) bool {
 	if l == nil {
 		return false
 	}
 	now := l.lock()
 	defer l.mu.Unlock()
-	known, isKnown := l.leases[snapshot]
+	known, isKnown := l.leases[subject]
 	if now.Before(known.recalledUntil) {
 		return false
 	}
@@ -63,21 +70,21 @@ func (l *Lender) Offer(snapshot uint64) bool {
 			return false
 		}
 	}
-	l.leases[snapshot] = lease{ends: now.Add(lasts)}
+	l.leases[subject] = lease{ends: now.Add(lasts)}
 	return true
 }
 
-// Recall stops a snapshot's leases, and returns for how long a node may still rely on one. While
-// those of earlier leaders may be running, it calls isLent to learn whether the snapshot can have had any.
-func (l *Lender) Recall(snapshot uint64, isLent func() bool) time.Duration {
+// Recall stops a subject's leases, and returns for how long a node may still rely on one. While
+// those of earlier leaders may be running, it calls isLent to learn whether the subject can have had any.
+func (l *Lender) Recall(subject uint64, isLent func() bool) time.Duration {
 	if l == nil {
 		return 0
 	}
 	now := l.lock()
-	known, isKnown := l.leases[snapshot]
+	known, isKnown := l.leases[subject]
 	if isKnown && now.Before(known.ends.Add(recallLasts)) {
 		known.recalledUntil = now.Add(recallLasts)
-		l.leases[snapshot] = known
+		l.leases[subject] = known
 	}
 	inherited := l.inheritedEnd.Sub(now)
 	l.mu.Unlock()

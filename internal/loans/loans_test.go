@@ -57,14 +57,15 @@ func TestABusyBorrowerAsksAFewTimesASecondAndStopsBeforeTheDeletion(t *testing.T
 		const trip = 40 * time.Millisecond
 		var lender Lender
 		reported := make(chan uint32, 1000)
-		b := &Borrower{Ask: func(_ context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
-			reported <- req.Uses
+		const worthALease = 4
+		b := &SnapshotBorrower{WorthALease: worthALease, Ask: func(_ context.Context, _ string, uses uint32) (*api.SandboxSource, error) {
+			reported <- uses
 			answer := &api.SandboxSource{Leased: lender.Offer(1)}
 			time.Sleep(trip) // The lease counts from the question.
 			return answer, nil
 		}}
 		for range worthALease {
-			b.NoteFork("hot")
+			b.NoteUse("hot")
 		}
 		time.Sleep(trip + time.Millisecond)
 		for range 2000 {

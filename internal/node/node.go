@@ -48,7 +48,7 @@ type node struct {
 	engine     engine.Engine
 	router     *server.Router
 	batches    *shard.Batches
-	borrower   *loans.Borrower
+	borrower   *loans.SnapshotBorrower
 	eventCache *events.Cache
 	health     health.Registry
 	hosts      auth.HostList
@@ -120,7 +120,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.router = server.NewRouter(c, n.layers.Repository(), n.engine, n.credential)
 	n.router.Store = n.layers
 	n.batches = &shard.Batches{VerifySoon: n.layers.VerifySoon, Peers: n.router.Peers()}
-	n.borrower = &loans.Borrower{Ask: n.router.Peers().LookUpSource}
+	n.borrower = loans.OfSnapshots(n.router.Peers())
 	n.router.Buckets = n.layers
 	n.router.LacksStore = n.lacksStore
 	n.comparison = n.compareBuckets()

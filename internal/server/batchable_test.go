@@ -68,7 +68,7 @@ var reviewedRoutes = map[string]uint32{
 	"Pin":            0x881f79f4, // It only finds the shard of a new sandbox. A batch does the same, with forShard.
 	"GetSandbox":     0x0f60f873, // It only finds the shard of a name. Such a call is never batched, since shardOf refuses it.
 	"LookUpSource":   0x5f5bf84c, // It only shares the questions that this node asks. A batch has other nodes' questions.
-	"GetName":        0x4db6a8b7, // It adds no check. It only asks the name's copies if shard 0 does not answer.
+	"GetName":        0x92bf232e, // It adds no check. A node that does not lead shard 0 may use a lease, or ask the name's copies.
 	"DeleteSnapshot": 0x9777349c, // It only dates a call that it may relay. A batched call is never relayed.
 }
 

@@ -14,12 +14,32 @@ import (
 // copiesDelay is how long a read of a name waits for the leader of shard 0 before it also asks for the name's copies.
 const copiesDelay = 250 * time.Millisecond
 
-// GetName takes the answer of shard 0 or of the name's copies, whichever comes first.
+var nameFromShard0 = via((*Local).GetName, (*peer).GetName)
+
+// GetName answers from the node's lease, if the name is popular.
 func (c calls) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
-	fromShard0 := via((*Local).GetName, (*peer).GetName)
 	if c.relayed(ctx) || !names.HasKeepers(c.engine.Shards()) {
-		return fromShard0.routed(ctx, c, req)
+		return nameFromShard0.routed(ctx, c, req)
 	}
+	if lease := c.leasedNames.Find(req.Name); lease != nil {
+		if lease.Group != 0 {
+			noteGroups(ctx, api.FormatGroup(0, lease.Group))
+		}
+		return &api.GetNameResponse{Snapshot: lease.Snapshot}, nil
+	}
+	reply, err := c.askForName(ctx, req)
+	if err == nil && !c.leads(0) {
+		c.leasedNames.NoteUse(req.Name)
+	}
+	return reply, err
+}
+
+func (c calls) LeaseName(ctx context.Context, req *api.GetNameRequest) (*api.LeaseNameResponse, error) {
+	return via((*Local).LeaseName, (*peer).LeaseName).on(ctx, c, 0, req)
+}
+
+// askForName takes the answer of shard 0 or of the name's copies, whichever comes first.
+func (c calls) askForName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	fromCopies := sync.OnceValues(func() (*api.GetNameResponse, error) {
@@ -34,7 +54,7 @@ func (c calls) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNa
 			cancel()
 		}
 	})
-	reply, err := fromShard0.routed(ctx, c, req)
+	reply, err := nameFromShard0.routed(ctx, c, req)
 	askedCopies := !timer.Stop()
 	if api.ReasonOf(err) == api.Unavailable {
 		if copied, failure := fromCopies(); failure == nil {

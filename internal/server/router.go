@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/hosts"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/loans"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/security/keyring"
@@ -110,7 +111,8 @@ type Router struct {
 	loads   atomic.Pointer[heardLoads]
 	anchors atomic.Uint32 // how many shards resolve the names of sandboxes; 0 until that is known
 
-	sources sharedReads[sourceQuestion, api.SandboxSource]
+	sources     sharedReads[sourceQuestion, api.SandboxSource]
+	leasedNames *loans.Borrower[*api.LeaseNameResponse]
 
 	syncs    syncRounds
 	plans    atomic.Int32 // dry runs of retention that are under way

@@ -60,6 +60,22 @@ func (ns Names) ReadNameCopy(ctx context.Context, req *api.ReadNameCopyRequest) 
 	return &api.ReadNameCopyResponse{Snapshot: found.Snapshot.String(), Version: found.Copy}, err
 }
 
+// LeaseName runs on shard 0.
+func (ns Names) LeaseName(ctx context.Context, req *api.GetNameRequest) (*api.LeaseNameResponse, error) {
+	reply, err := decide(ctx, ns.s, early(func(tx *catalog.Tx) (*api.LeaseNameResponse, error) {
+		snapshot, ok := names.Leasable(&tx.View, req.Name)
+		if !ok || !ns.s.Lender.Offer(names.LeaseKey(req.Name)) {
+			return &api.LeaseNameResponse{}, nil
+		}
+		return &api.LeaseNameResponse{Leased: true, Snapshot: snapshot.String()}, nil
+	}))
+	if err != nil {
+		return nil, err
+	}
+	reply.Group = ns.s.Owner.Group()
+	return reply, nil
+}
+
 // CopyNames stores or withdraws copies on a keeper.
 func (ns Names) CopyNames(ctx context.Context, req *api.CopyNamesRequest) (*api.CopyNamesResponse, error) {
 	f := newForm("copy")

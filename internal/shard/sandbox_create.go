@@ -163,7 +163,7 @@ func (sb Sandboxes) lookUpSource(ctx context.Context, id string, mayRead func(na
 		return nil, fmt.Errorf("reading the source: %v", err)
 	}
 	if found.GetPopular() && !found.Leased && mayRead(found.Namespace) {
-		sb.s.Borrower.NoteFork(id)
+		sb.s.Borrower.NoteUse(id)
 	}
 	return found, nil
 }

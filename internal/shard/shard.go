@@ -96,7 +96,7 @@ type Shard struct {
 	AllClears *allclear.Issuer
 	// Lender and Borrower may be nil. A snapshot's shard is then asked for each pin or fork that another shard grants.
 	Lender   *loans.Lender
-	Borrower *loans.Borrower
+	Borrower *loans.SnapshotBorrower
 	// Suspects may be nil. No save then waits for a reported layer.
 	Suspects Suspects
 	// Sleep is clock.Sleep. If it is nil, no publish waits for its snapshot's date.

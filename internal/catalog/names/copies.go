@@ -1,6 +1,8 @@
 package names
 
 import (
+	"hash/fnv"
+
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -19,7 +21,7 @@ import (
 //
 //  1. The decision is undone with NeedWithdrawal. Shard 0 queues the name, in case the change is abandoned (BeginWithdrawal).
 //  2. At least one keeper drops its copy, and refuses that version from then on (StoreCopies).
-//  3. Shard 0 removes the mark (NoteWithdrawn), and the decision is made again.
+//  3. Shard 0 removes the mark once any leases of the name have ended (NoteWithdrawn), and the decision is made again.
 //
 // So any one of the three shards can be down, and the name can still be read. The model "copies" checks this.
 
@@ -124,10 +126,25 @@ func NoteWithdrawn(tx *catalog.Tx, withdrawal Copies) {
 	for _, withdrawn := range withdrawal.Names {
 		n, _ := Get(&tx.View, withdrawn.Name)
 		if n.Copy != 0 && n.Copy <= withdrawal.Version {
+			tx.RequireNoLease(LeaseKey(n.Name))
 			n.Copy = 0
 			tx.PutRow(schema.NameKey(n.Name), &n)
 		}
 	}
+}
+
+// Leasable returns what a name points to, if a node may have a lease of that. The name must be marked, so that it cannot change
+// before NoteWithdrawn. It must also be off the queue, which shows that the mark is shipped and that no withdrawal has begun.
+func Leasable(v *schema.View, name string) (_ ids.Snapshot, ok bool) {
+	n, _ := Get(v, name)
+	return n.Snapshot, n.Copy != 0 && !v.Has(schema.UncopiedKey(name))
+}
+
+// LeaseKey returns a name's subject for schema.Leases. If two subjects have the same, one only waits for the other's leases too.
+func LeaseKey(name string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(name))
+	return hash.Sum64()
 }
 
 // StoreCopies runs on a keeper. It stores no name whose version is at or below the floor, which is the highest

@@ -41,9 +41,10 @@ type Env struct {
 	FullMarkOnly bool // dropping a hold or a head proposes nothing
 }
 
-// Leases are a shard's short promises not to delete its popular snapshots. A loans.Lender keeps them.
+// Leases are a shard's short promises not to delete its popular snapshots, or to move its popular names. A loans.Lender keeps them.
 type Leases interface {
-	Recall(snapshot uint64, isLent func() bool) (left time.Duration)
+	Begin()
+	Recall(subject uint64, isLent func() bool) (left time.Duration)
 }
 
 // A Tx is one decision. If its Err is not nil afterwards, its writes and its
