@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/allclear"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
@@ -20,6 +22,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/loans"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/security/ticket"
 	"github.com/tidemark/tidemark/internal/shard"
@@ -41,6 +44,7 @@ type pair struct {
 	holder     string
 	tokens     uint64
 	coldStarts [2]uint64
+	leases     bool // from each shard's next start
 }
 
 // A bucket has every object.
@@ -175,10 +179,18 @@ func newPair(t *testing.T) *pair {
 
 func (p *pair) start(id int, rows *memory.Shard) {
 	p.elapsed += time.Second
-	loop := arbiter.NewLoop(must(arbiter.Begin(p.t.Context(), rows, arbiter.Settings{Shard: ids.Shard(id), Clock: slowClock{p, p.slow[id]}, TokenWindow: time.Hour})))
+	settings := arbiter.Settings{Shard: ids.Shard(id), Clock: slowClock{p, p.slow[id]}, TokenWindow: time.Hour}
+	lender := new(loans.Lender)
+	if p.leases {
+		settings.Leases = lender
+	}
+	loop := arbiter.NewLoop(must(arbiter.Begin(p.t.Context(), rows, settings)))
 	go loop.Run(p.t.Context())
 	p.rows[id] = rows
 	p.shards[id] = &shard.Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p}
+	if s := p.shards[id]; p.leases {
+		s.Lender, s.Borrower, s.AllClears, s.Sleep = lender, loans.OfSnapshots(p), allclear.NewIssuer(), clock.Sleep
+	}
 	log := slog.New(slog.DiscardHandler)
 	owner := ownership.New(ownership.Options{
 		Shard: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Clock: p, Log: log,
