@@ -255,3 +255,8 @@ This was 35121ff1 on twelve 8-core nodes with twelve shards, six 4-core stores a
 - The large catalog costs little under load. A reference took 1,425 µs, of which checkpoints of the rows were 4%. The profile is flat, with a fifth in system calls.
 - An add has no hot shard and no store to wait for, and still takes five echoes' time. So the waits grow with the round trip, which one machine hides.
 - All nodes were then restarted at once. They were ready after 31 to 57 s, and `status` was well after 72. Nearly all of that was [loading and replaying](starting-on-all-cores.md), on three of each node's eight cores.
+
+## The question before the ten minutes
+
+With leases on popular snapshots, keep-last on each shard and several commits in flight, do sixty nodes with sixty shards serve 80,000 a second, and what is the next wall? None of those changes has met a real network.
+The full catalog and ten minutes cost three times as much, so this run has 20 million layers and lasts a minute and a half.
