@@ -260,3 +260,24 @@ This was 35121ff1 on twelve 8-core nodes with twelve shards, six 4-core stores a
 
 With leases on popular snapshots, keep-last on each shard and several commits in flight, do sixty nodes with sixty shards serve 80,000 a second, and what is the next wall? None of those changes has met a real network.
 The full catalog and ten minutes cost three times as much, so this run has 20 million layers and lasts a minute and a half.
+
+### A second collapse
+
+This was 31d0ab37 on sixty 8-core nodes with sixty shards, 28 five-core stores and 24 load machines. It began at 80,000 a second, and cost 114 core-hours. **It served about 73%,** by the one load machine whose lines were read.
+The load's workers had not ended 80 s after it stopped, and the cluster was given back without their results. So its answers were not judged, and only [the machines' counters](runs/results/sixty-31d0ab37.md) remain.
+
+| Seconds into the load | 2 to 14 | 18 | 26 | 40 to 55 |
+|---|--:|--:|--:|--:|
+| An echo, p50, ms | 13 to 17 | 23 | 56 | 50 |
+| Packets that the median node sends, thousands a second | 18 | 22 | 35 | 34 |
+| Its idle cores | 3.6 | 3.5 | 3.0 | 3.2 |
+| `Witness` calls, thousands a second | 16 to 21 | 36 | 59 | 187 |
+| HEADs of layers, thousands a second | 100 | 226 | 468 | |
+| `Publish` calls, of which callers need 40 thousand | 28 to 53 | 47 | 157 | 80 |
+
+- **The limit is packets, and not cores.** Sixty shards send 13.6 for a reference, where twenty sent 11. That alone made an echo take 14 ms.
+- All four chairs were machines that lost about three cores to their hosts. They answered in 0.15 to 4 s, where quiet nodes took 45 ms, and they stayed chairs. So a publish took half a second or more from the start.
+- Then late calls made more calls. The HEADs of layers rose first, the witnesses' calls with them, and the publishes' repeats next. It did not recover.
+
+These machines were noisier than the last: the median node lost 0.8 cores, and not 0.1. So the run does not show that the new code is worse than 2828b18a.
+My wrong guess was that the first collapse's cause was gone once a late chair multiplied no beacons. Its other fallbacks still grew with lateness.
