@@ -20,7 +20,7 @@ func TestAGroupThatCannotWriteItsHeadPowersNoHostOff(t *testing.T) {
 	if _, err := f.fencer.runRound(t.Context()); err == nil || len(f.asked) > 0 {
 		t.Fatalf("the agent was run for %v (%v)", f.asked, err)
 	}
-	f.fencer.ConfirmGroup = f.shard.ConfirmGroup
+	f.fencer.ConfirmGroup = f.shard.Jobs().ConfirmGroup
 	f.same(f.round(), "h0")
 }
 
@@ -29,7 +29,7 @@ func TestTheAgentSparesAHostThatRebootsWhileTheHeadIsWritten(t *testing.T) {
 	f.pass(interval, 0)
 	f.pass(6*time.Minute, 1)
 	f.fencer.ConfirmGroup = func(ctx context.Context, _ *api.ConfirmGroupRequest) (*api.ConfirmGroupResponse, error) {
-		_, err := f.shard.RegisterHost(ctx, &api.RegisterHostRequest{Host: "h0", BootId: "next"})
+		_, err := f.shard.Jobs().RegisterHost(ctx, &api.RegisterHostRequest{Host: "h0", BootId: "next"})
 		return nil, err
 	}
 	f.same(f.round(), "")

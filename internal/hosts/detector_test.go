@@ -79,7 +79,7 @@ func (f *fleet) failOver() {
 	f.check(f.Do(f.Context(), arbiter.Grant, catalogtest.Own))
 	hosts := config.Default().Hosts
 	f.shard, f.watch = &shard.Shard{Arbiter: f}, New(f, f, hosts, slog.New(slog.DiscardHandler))
-	f.fencer = &Fencer{Detector: f.watch, Config: hosts.FenceAgent, Node: "node", Agent: f.agent, Fence: f.shard.Fences().FenceHost, ConfirmGroup: f.shard.ConfirmGroup}
+	f.fencer = &Fencer{Detector: f.watch, Config: hosts.FenceAgent, Node: "node", Agent: f.agent, Fence: f.shard.Fences().FenceHost, ConfirmGroup: f.shard.Jobs().ConfirmGroup}
 }
 
 func (f *fleet) agent(_ context.Context, s Suspect) (string, error) {
@@ -114,7 +114,7 @@ func (f *fleet) round() (asked string) {
 }
 
 func (f *fleet) list() []*api.Holder {
-	reply, err := f.shard.ListHolders(f.Context(), &api.ListHoldersRequest{PageSize: 1000})
+	reply, err := f.shard.Jobs().ListHolders(f.Context(), &api.ListHoldersRequest{PageSize: 1000})
 	f.check(err)
 	return reply.Holders
 }
@@ -179,7 +179,7 @@ func TestTheAgentSparesAHostThatWasNotHeardSinceASalvage(t *testing.T) {
 func TestTheAgentsFenceEndsTheCommandsOfThatBootToo(t *testing.T) {
 	f := newFleet(t, 3)
 	for _, life := range [][2]string{{"h0/cli", "boot"}, {"h1/cli", "boot"}} {
-		_, err := f.shard.RegisterHost(t.Context(), &api.RegisterHostRequest{Host: life[0], BootId: life[1]})
+		_, err := f.shard.Jobs().RegisterHost(t.Context(), &api.RegisterHostRequest{Host: life[0], BootId: life[1]})
 		f.check(err)
 	}
 	f.pass(interval, 0)
@@ -212,7 +212,7 @@ func TestTheAgentSparesAMachineThatLivesUnderAnotherName(t *testing.T) {
 				if l.host == "" {
 					continue
 				}
-				reply, err := f.shard.RegisterHost(t.Context(), &api.RegisterHostRequest{Host: l.host, BootId: l.boot})
+				reply, err := f.shard.Jobs().RegisterHost(t.Context(), &api.RegisterHostRequest{Host: l.host, BootId: l.boot})
 				f.check(err)
 				switch {
 				case l.host == c.suspect:
@@ -288,7 +288,7 @@ func TestADeposedLeaderRunsNoAgentAndTakesNoHeartbeat(t *testing.T) {
 func TestARebootedHostIsNotPoweredOff(t *testing.T) {
 	f := newFleet(t, 3)
 	f.pass(interval, 0)
-	_, err := f.shard.RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h0", BootId: "next"})
+	_, err := f.shard.Jobs().RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h0", BootId: "next"})
 	f.check(err)
 	f.pass(time.Hour, 1)
 	f.same(f.round(), "")
@@ -298,7 +298,7 @@ func TestARebootedHostIsNotPoweredOff(t *testing.T) {
 // invent registers holders that send one heartbeat, and no more.
 func (f *fleet) invent(format string, n int) {
 	for i := range n {
-		reply, err := f.shard.RegisterHost(f.Context(), &api.RegisterHostRequest{Host: fmt.Sprintf(format, i), BootId: "boot"})
+		reply, err := f.shard.Jobs().RegisterHost(f.Context(), &api.RegisterHostRequest{Host: fmt.Sprintf(format, i), BootId: "boot"})
 		f.check(err)
 		_, err = f.watch.Heartbeat(f.Context(), &api.HeartbeatRequest{Holder: reply.Holder})
 		f.check(err)

@@ -11,7 +11,7 @@ import (
 const kernelsBoot = "0b9c5a52-7f43-4c1e-9d58-3a6e1f20c7d4"
 
 func (f *fleet) registerLife(host, boot string) string {
-	reply, err := f.shard.RegisterHost(f.Context(), &api.RegisterHostRequest{Host: host, BootId: boot})
+	reply, err := f.shard.Jobs().RegisterHost(f.Context(), &api.RegisterHostRequest{Host: host, BootId: boot})
 	f.check(err)
 	return reply.Holder
 }

@@ -14,7 +14,7 @@ func TestASalvageWaitsForAnAgentThatTakesNoTicket(t *testing.T) {
 	group := uint64(1)
 	wantSilent := func(wentBack bool, want string) {
 		t.Helper()
-		verdict, err := f.shard.ReportDoubt(f.Context(), &api.ReportDoubtRequest{Group: group, WentBack: wentBack})
+		verdict, err := f.shard.Jobs().ReportDoubt(f.Context(), &api.ReportDoubtRequest{Group: group, WentBack: wentBack})
 		f.check(err)
 		var hosts []string
 		for _, silent := range verdict.Silent {
@@ -34,7 +34,7 @@ func TestASalvageWaitsForAnAgentThatTakesNoTicket(t *testing.T) {
 
 	_, err := f.shard.Fences().FenceHost(f.Context(), &api.FenceHostRequest{Holder: f.holders[0], Reason: "it is off"})
 	f.check(err)
-	_, err = f.shard.TakeTicket(f.Context(), &api.TakeTicketRequest{Token: ids.TokenAt(f.Wall().UnixMilli(), 0, 1).String(), Holder: f.holders[1]})
+	_, err = f.shard.Jobs().TakeTicket(f.Context(), &api.TakeTicketRequest{Token: ids.TokenAt(f.Wall().UnixMilli(), 0, 1).String(), Holder: f.holders[1]})
 	f.check(err)
 	wantSilent(true, "")
 	group++

@@ -120,6 +120,8 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	local.Suspects = local.Scrubber
 	local.AllClears = allclear.NewIssuer()
 	local.Collector.AllClears = local.AllClears
+	local.KnownHosts = n.hosts
+	local.Jobs = local.Shard.Jobs()
 	group.Go(func() error { return loop.Run(ctx) })
 	group.Go(func() error {
 		if err := local.MigrateBeforeServing(ctx); err != nil {

@@ -23,7 +23,6 @@ func (n *node) serveTenants(ctx context.Context, group *errgroup.Group, local *s
 	local.Accountant.Rest = local.Rest
 	local.Reserver = local.Accountant
 	local.HostOf = n.hostOf
-	local.KnownHosts = n.hosts
 	local.Retention = &retention.Worker{
 		Shard: local.ID, Arbiter: local.Arbiter, Cluster: n.router.Peers(), Now: n.router.Clocks().Now,
 		Sizes: retention.DefaultSizes, Interval: n.config.Collector.RetentionRest, TokenWindow: n.config.Collector.TokenWindow, Log: log,

@@ -44,6 +44,7 @@ func TestAnothersHoldIsNotReleasedWhileShard0IsSilent(t *testing.T) {
 	check(loop.Do(ctx, arbiter.Grant, catalogtest.Own))
 	check(loop.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { registry.Found(tx, "secret", 1) }))
 	local := &Local{Shard: &shard.Shard{Arbiter: loop, Peers: cutOff{}, Store: storeWithOnlyAName{}}}
+	local.Jobs = local.Shard.Jobs()
 	local.Fences = local.Shard.Fences()
 	host, err := local.RegisterHost(ctx, &api.RegisterHostRequest{Host: "web", BootId: "boot"})
 	check(err)

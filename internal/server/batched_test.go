@@ -121,6 +121,7 @@ func startBatchedNode(t *testing.T) *batchedNode {
 	})
 	go task.Run(epoch, owner.Log, owner.Tasks())
 	local := &Local{Shard: &shard.Shard{Arbiter: loop, Owner: owner}, Loop: loop, Owner: owner}
+	local.Jobs = local.Shard.Jobs()
 	for local.AwaitRecord(epoch) != nil {
 		time.Sleep(time.Millisecond)
 	}

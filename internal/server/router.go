@@ -50,6 +50,7 @@ const (
 // never reaches its other methods, however it has arrived.
 type Local struct {
 	*shard.Shard
+	shard.Jobs
 	shard.Names
 	shard.Deletions
 	shard.Fences

@@ -268,7 +268,7 @@ func (c calls) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapsho
 
 // RegisterHost also hears what a command says of itself.
 func (l *Local) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
-	reply, err := l.Shard.RegisterHost(ctx, req)
+	reply, err := l.Jobs.RegisterHost(ctx, req)
 	if err != nil || reply.Fenced || req.Command == api.CommandState_COMMAND_STATE_UNSPECIFIED {
 		return reply, err
 	}
@@ -290,7 +290,7 @@ func (l *Local) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.
 // ListHolders adds to the shard's answer how long each holder has been silent, which only the
 // failure detector knows.
 func (l *Local) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
-	reply, err := l.Shard.ListHolders(ctx, req)
+	reply, err := l.Jobs.ListHolders(ctx, req)
 	for _, h := range reply.GetHolders() {
 		if id, err := ids.ParseHolder(h.Id); err == nil && h.Watched {
 			unheard, everHeard := l.Detector.Unheard(id.Number)
@@ -348,7 +348,7 @@ func (l *Local) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 	if err := l.Collector.Trouble(); err != nil && !req.GetUncleanStop() {
 		return nil, api.Errorf(api.Unavailable, "the collector stays paused while this alarm rings: %v", err)
 	}
-	return l.Shard.ResumeCollector(ctx, req)
+	return l.Jobs.ResumeCollector(ctx, req)
 }
 
 // ListShardSnapshots makes a listing with OnlyIfIntact wait while the store fails to send one of the
@@ -358,7 +358,7 @@ func (l *Local) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapsh
 	if req.Request.GetOnlyIfIntact() && len(l.Scrubber.Problems()) > 0 {
 		return nil, l.Unreadable(fmt.Sprint("shard ", l.ID), "the newest snapshots may not be restorable")
 	}
-	return l.Shard.ListShardSnapshots(ctx, req)
+	return l.Jobs.ListShardSnapshots(ctx, req)
 }
 
 // GetLayer also has a layer read back if the caller suspects it.

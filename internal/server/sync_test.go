@@ -84,7 +84,7 @@ func servingShard(t *testing.T, bucket *recordBucket) (_ *Local, start func()) {
 		},
 	})
 	s := &shard.Shard{Arbiter: loop, Owner: owner}
-	l := &Local{Shard: s, Owner: owner, Accountant: quota.New(loop, s)}
+	l := &Local{Shard: s, Jobs: s.Jobs(), Owner: owner, Accountant: quota.New(loop, s.Jobs())}
 	return l, func() {
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)

@@ -148,7 +148,7 @@ func (l *Local) GetNamespace(ctx context.Context, req *api.GetNamespaceRequest) 
 			return nil, err
 		}
 	}
-	return l.Shard.GetNamespace(ctx, req)
+	return l.Jobs.GetNamespace(ctx, req)
 }
 
 // CheckKept fails while the store fails to send one of the shard's layers, for the same reason as
@@ -157,5 +157,5 @@ func (l *Local) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 	if len(l.Scrubber.Problems()) > 0 {
 		return nil, api.UnreadableLayers.Errorf(api.Unavailable, "shard %d has layers that cannot be read, so the newest snapshots may not be restorable", l.ID)
 	}
-	return l.Shard.CheckKept(ctx, req)
+	return l.Jobs.CheckKept(ctx, req)
 }

@@ -32,7 +32,7 @@ func (c calls) VoidLinks(ctx context.Context, req *api.VoidLinksRequest) (*api.V
 // ReportDoubt also waits for the hosts that a salvage may have lost.
 func (l *Local) ReportDoubt(ctx context.Context, req *api.ReportDoubtRequest) (*api.ReportDoubtResponse, error) {
 	if !req.WentBack {
-		return l.Shard.ReportDoubt(ctx, req)
+		return l.Jobs.ReportDoubt(ctx, req)
 	}
 	view := l.Arbiter.Committed()
 	state := view.State()
@@ -40,7 +40,7 @@ func (l *Local) ReportDoubt(ctx context.Context, req *api.ReportDoubtRequest) (*
 		return nil, err
 	}
 	left := l.Detector.TimeForLostHosts(&state) // This comes first, so that the verdict counts whoever has enrolled in time.
-	verdict, err := l.Shard.ReportDoubt(ctx, req)
+	verdict, err := l.Jobs.ReportDoubt(ctx, req)
 	if err == nil && left > 0 {
 		verdict.AllAnswered = false
 		verdict.Silent = append(verdict.Silent, fmt.Sprintf("any hosts that the salvage has lost (for %v more)", left.Round(time.Second)))

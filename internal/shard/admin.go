@@ -15,7 +15,7 @@ import (
 
 // PauseCollector stops condemning and deleting on this shard. The pause takes effect even if the shard
 // gives no answers, as while its bucket is down. But it is confirmed only as any answer is (I15).
-func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorRequest) (*api.PauseCollectorResponse, error) {
+func (s Recovery) PauseCollector(ctx context.Context, req *api.PauseCollectorRequest) (*api.PauseCollectorResponse, error) {
 	f := newForm("pause")
 	reason := f.text("reason", cmp.Or(req.Reason, "paused by an operator"), 1, maxText)
 	if f.err != nil {
@@ -39,7 +39,7 @@ func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorReque
 }
 
 // AwaitRecord returns nil once all that the shard has committed may be told to a caller (I15).
-func (s *Shard) AwaitRecord(ctx context.Context) error { return s.do(ctx, func(*catalog.Tx) {}) }
+func (s Recovery) AwaitRecord(ctx context.Context) error { return s.do(ctx, func(*catalog.Tx) {}) }
 
 // LoadFiller adds layers that have no objects.
 func (s *Shard) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*api.LoadFillerResponse, error) {

@@ -25,7 +25,7 @@ const (
 )
 
 // LookUpAge describes the snapshot or layer that a publish on another shard names.
-func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
+func (s Ages) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	if layer, err := ids.ParseLayer(req.Id); err == nil {
 		return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
 			age := &api.Snapshot{CreatedUnixMs: policy.LastPublished(view.View, layer)}
@@ -100,7 +100,7 @@ func parseFollows(id string) (string, error) {
 
 // follow gives a publish the time that its snapshot must come after and, if it is to inherit them, its marks. A checkpoint
 // does not fail if a lookup fails. The present is later anyway, and a snapshot with no marks only displaces less.
-func (s *Shard) follow(ctx context.Context, publish *catalog.Publish, follows string, inheritsMarks bool) {
+func (s Ages) follow(ctx context.Context, publish *catalog.Publish, follows string, inheritsMarks bool) {
 	req := &api.LookUpAgeRequest{Id: follows}
 	if inheritsMarks {
 		req.MarksIn = publish.Namespace
@@ -125,9 +125,9 @@ func (s *Shard) follow(ctx context.Context, publish *catalog.Publish, follows st
 // awaitDate holds the answer to a publish back. A snapshot's date may be a little in the future.
 // Descendants on this shard are dated after it all the same, but those on other shards go by their clocks. So if there may
 // be any, the caller hears of the snapshot only once its date has passed.
-func (s *Shard) awaitDate(ctx context.Context, published *schema.Snapshot) error {
+func (s Ages) awaitDate(ctx context.Context, published *schema.Snapshot) error {
 	const margin = 100 * time.Millisecond // each ancestor may have added a millisecond
-	if s.Sleep == nil {
+	if s.sleep == nil {
 		return nil
 	}
 	view := s.committed(ctx)
@@ -139,7 +139,7 @@ func (s *Shard) awaitDate(ctx context.Context, published *schema.Snapshot) error
 		return nil
 	}
 	if !batch.WouldWait(ctx) {
-		s.Sleep(ctx, policy.MostAhead+margin)
+		s.sleep(ctx, policy.MostAhead+margin)
 	}
 	return ctx.Err()
 }
@@ -147,7 +147,7 @@ func (s *Shard) awaitDate(ctx context.Context, published *schema.Snapshot) error
 // original looks up the snapshot that a publish claims to copy. What it finds
 // is left to the decision, because a retry must get its first answer even if
 // the original has since been deleted, or its shard is down (I8).
-func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels map[string]string) (*policy.Original, error) {
+func (s Ages) original(ctx context.Context, copyOf, namespace string, labels map[string]string) (*policy.Original, error) {
 	if copyOf == "" {
 		return nil, nil
 	}
@@ -210,7 +210,7 @@ func (f *form) origin(req *api.PublishRequest) schema.Origin {
 }
 
 // lookUpHoldings finds out what a publisher's holds say about its writer. See policy/origin.go.
-func (s *Shard) lookUpHoldings(ctx context.Context, publish *catalog.Publish, follows string) (policy.Holdings, error) {
+func (s Ages) lookUpHoldings(ctx context.Context, publish *catalog.Publish, follows string) (policy.Holdings, error) {
 	view := s.committed(ctx)
 	held := policy.Holdings{Holder: publish.Holder}
 	held.Head, _ = policy.OldestHold(view.View, publish.Holder.Number, publish.Head)
@@ -230,7 +230,7 @@ func (s *Shard) lookUpHoldings(ctx context.Context, publish *catalog.Publish, fo
 
 // heldSince is policy.HeldSince for a layer of any shard, or for none. A publish does not fail
 // if that shard is down. It then displaces no other push.
-func (s *Shard) heldSince(ctx context.Context, limit time.Duration, view catalog.Committed, holder ids.Holder, layer ids.Layer) int64 {
+func (s Ages) heldSince(ctx context.Context, limit time.Duration, view catalog.Committed, holder ids.Holder, layer ids.Layer) int64 {
 	if layer.Serial == 0 {
 		return 0
 	}

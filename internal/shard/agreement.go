@@ -30,7 +30,7 @@ type lostRequest string
 func (l lostRequest) Error() string { return string(l) }
 
 // allAgree returns nil if the shard has all that other shards rely on, or has no cause to doubt that.
-func (s *Shard) allAgree(ctx context.Context, state schema.State) error {
+func (s Recovery) allAgree(ctx context.Context, state schema.State) error {
 	if !state.Pauses.Has(schema.PausedByEarlierVersion) || state.Pauses.Has(schema.PausedBySalvage) {
 		return nil
 	}
@@ -58,7 +58,7 @@ func (s *Shard) allAgree(ctx context.Context, state schema.State) error {
 }
 
 // RepeatRequests sends another shard a page of this one's links, names and fences again.
-func (s *Shard) RepeatRequests(ctx context.Context, req *api.RepeatRequestsRequest) (*api.RepeatRequestsResponse, error) {
+func (s Recovery) RepeatRequests(ctx context.Context, req *api.RepeatRequestsRequest) (*api.RepeatRequestsResponse, error) {
 	to := ids.Shard(req.To)
 	reply := &api.RepeatRequestsResponse{}
 	if to == s.ID {
@@ -105,7 +105,7 @@ func keysOfRequests(view catalog.Committed, to ids.Shard, from schema.Key) (keys
 	return keys
 }
 
-func (s *Shard) repeatRequest(ctx context.Context, k schema.Key, to ids.Shard) error {
+func (s Recovery) repeatRequest(ctx context.Context, k schema.Key, to ids.Shard) error {
 	serialAt := len(schema.Table(k[0]).Shard(to))
 	if k[0] == schema.TableLinkTo {
 		return s.repeatLink(ctx, ids.Layer{Shard: to, Serial: k.SerialAt(serialAt)})
@@ -114,7 +114,7 @@ func (s *Shard) repeatRequest(ctx context.Context, k schema.Key, to ids.Shard) e
 }
 
 // repeatLink gets a lost hold again, unless its token has expired or its parent is gone.
-func (s *Shard) repeatLink(ctx context.Context, parent ids.Layer) error {
+func (s Recovery) repeatLink(ctx context.Context, parent ids.Layer) error {
 	view := s.Arbiter.Committed()
 	link, found := view.LinkTo(parent)
 	isFirm := found && link.State == schema.Sealed && !link.Tentative()
@@ -133,7 +133,7 @@ func (s *Shard) repeatLink(ctx context.Context, parent ids.Layer) error {
 }
 
 // repeatName uses the lowest intent, which is enough to make a deletion ask shard 0 first.
-func (s *Shard) repeatName(ctx context.Context, k schema.Key, id ids.Snapshot) error {
+func (s Recovery) repeatName(ctx context.Context, k schema.Key, id ids.Snapshot) error {
 	_, err := s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: id.String(), Intent: 1})
 	if err == nil || api.ReasonOf(err).Retryable() {
 		return err
@@ -145,10 +145,10 @@ func (s *Shard) repeatName(ctx context.Context, k schema.Key, id ids.Snapshot) e
 }
 
 // repeatFences sends the fences of shard 0 again. Any other shard only checks that shard 0 has its fences.
-func (s *Shard) repeatFences(ctx context.Context, holders []uint32, to ids.Shard) error {
+func (s Recovery) repeatFences(ctx context.Context, holders []uint32, to ids.Shard) error {
 	if s.ID == 0 {
 		for page := range slices.Chunk(holders, fencesPerCall) {
-			if err := s.Fences().sendFences(ctx, to, page); err != nil {
+			if err := s.fences.sendFences(ctx, to, page); err != nil {
 				return err
 			}
 		}

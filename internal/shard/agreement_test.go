@@ -14,7 +14,7 @@ import (
 )
 
 func (p *pair) RepeatRequests(ctx context.Context, req *api.RepeatRequestsRequest) (*api.RepeatRequestsResponse, error) {
-	return p.shards[req.Shard].RepeatRequests(ctx, req)
+	return p.shards[req.Shard].Jobs().RepeatRequests(ctx, req)
 }
 
 func (p *pair) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
@@ -22,7 +22,7 @@ func (p *pair) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (
 }
 
 func (p *pair) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
-	return p.shards[0].ReadHolders(ctx, req)
+	return p.shards[0].Jobs().ReadHolders(ctx, req)
 }
 
 // rememberBeforeUpgrade is remember for an earlier version, whose records did not name its last commits.
@@ -36,7 +36,7 @@ func (p *pair) rememberBeforeUpgrade(id int) (rollBackAndUpgrade func()) {
 
 func (p *pair) resumeWith(id int, req *api.ResumeCollectorRequest) error {
 	req.PauseVersion = p.state(id).Pauses.Version
-	_, err := p.shards[id].ResumeCollector(p.t.Context(), req)
+	_, err := p.shards[id].Jobs().ResumeCollector(p.t.Context(), req)
 	return err
 }
 

@@ -38,7 +38,7 @@ func (p *pair) commitAfterEachRecord(change func(*catalog.Tx)) func() error {
 func TestAListingOfHoldersShowsNoCommitThatTheRecordLacks(t *testing.T) {
 	p := newPair(t)
 	p.waitForStore(p.commitAfterEachRecord(func(tx *catalog.Tx) { must(registry.Register(tx, "unrecorded", "b")) }))
-	listed := must(p.shards[0].ListHolders(t.Context(), &api.ListHoldersRequest{Host: "unrecorded"})).Holders
+	listed := must(p.shards[0].Jobs().ListHolders(t.Context(), &api.ListHoldersRequest{Host: "unrecorded"})).Holders
 	if len(listed) > 0 {
 		t.Errorf("the listing has %v", listed)
 	}
@@ -108,7 +108,7 @@ func TestHolderNumbersThatWereLeftOutTakeFewCalls(t *testing.T) {
 	hosts := []string{""}
 	calls := 0
 	for more := true; more; calls++ {
-		page := must(p.shards[0].ListHosts(t.Context(), &api.ListHostsRequest{AfterHolder: uint32(len(hosts) - 1)}))
+		page := must(p.shards[0].Jobs().ListHosts(t.Context(), &api.ListHostsRequest{AfterHolder: uint32(len(hosts) - 1)}))
 		hosts = append(hosts, page.Hosts...)
 		more = page.More
 	}
@@ -127,12 +127,12 @@ func TestHolderNumbersThatWereLeftOutTakeFewCalls(t *testing.T) {
 func TestNoPauseIsConfirmedThatTheRecordLacks(t *testing.T) {
 	p := newPair(t)
 	p.waitForStore(func() error { return errNoRecord })
-	_, err := p.shards[0].PauseCollector(t.Context(), &api.PauseCollectorRequest{})
+	_, err := p.shards[0].Jobs().PauseCollector(t.Context(), &api.PauseCollectorRequest{})
 	if api.ReasonOf(err) != api.Unavailable || p.state(0).Pauses.Operator == "" {
 		t.Errorf("with no record, pausing gave %v, and the pause is %q", err, p.state(0).Pauses.Operator)
 	}
 	p.waitForStore(p.commitAfterEachRecord(func(*catalog.Tx) {}))
-	must(p.shards[0].PauseCollector(t.Context(), &api.PauseCollectorRequest{}))
+	must(p.shards[0].Jobs().PauseCollector(t.Context(), &api.PauseCollectorRequest{}))
 }
 
 // A check that has missed a layer must find out whether another history has deleted it, also on a

@@ -22,7 +22,7 @@ func (s *Shard) CancelPins(ctx context.Context, req *api.CancelPinsRequest) (*ap
 	if f.err != nil {
 		return nil, f.err
 	}
-	if err := s.checkNumber(ctx, holder); err != nil {
+	if err := holdersOf(s).checkNumber(ctx, holder); err != nil {
 		return nil, err
 	}
 	holds, err := decide(ctx, s, func(tx *catalog.Tx) (map[ids.Token]ids.Hold, error) { return tx.CancelPins(holder, tokens) })

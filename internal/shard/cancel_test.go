@@ -14,8 +14,8 @@ import (
 func TestCancelPinsNamesLiveHoldsAndUsesUpUndecidedTokens(t *testing.T) {
 	ctx := t.Context()
 	s, layers := someForest(t)
-	holder := must(s.RegisterHost(ctx, &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
-	stranger := must(s.RegisterHost(ctx, &api.RegisterHostRequest{Host: "other", BootId: "b"})).Holder
+	holder := must(s.Jobs().RegisterHost(ctx, &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
+	stranger := must(s.Jobs().RegisterHost(ctx, &api.RegisterHostRequest{Host: "other", BootId: "b"})).Holder
 	token := func(n uint64) string { return ids.TokenAt(1<<41, 1, n).String() }
 	pin := func(holder, token string) (*api.PinResponse, error) {
 		return s.Pin(ctx, &api.PinRequest{Token: token, Holder: holder, Target: &api.PinRequest_Layer{Layer: layers[0].String()}})

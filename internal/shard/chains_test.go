@@ -87,7 +87,7 @@ func TestSizesThatShareLayersAreThoseOfWholeChains(t *testing.T) {
 
 func TestAPublishAsksAboutTheForeignLayersThatItsAddHasOrdered(t *testing.T) {
 	s, layers := someForest(t)
-	holder := must(s.RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
+	holder := must(s.Jobs().RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
 	for i, parent := range layers[:8] {
 		add := &api.AddLayersRequest{Token: ids.TokenAt(1<<41, 1, uint64(i)).String(), Holder: holder, Parent: parent.String()}
 		add.Layers = append(add.Layers, specReply(schema.Spec{Kind: "disk", Size: 1}))

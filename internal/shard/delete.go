@@ -94,7 +94,7 @@ func (c *deleteCall) Prepare(ctx context.Context) error {
 	if denied != nil {
 		return cmp.Or(s.do(ctx, func(*catalog.Tx) {}), denied) // a refusal waits for its commit too (I2)
 	}
-	c.checkSuccessors, c.attempted = s.prepareDeletion(ctx, &c.deletion)
+	c.checkSuccessors, c.attempted = successorsOf(s).prepareDeletion(ctx, &c.deletion)
 	return nil
 }
 
@@ -171,7 +171,7 @@ func (c *deleteCall) finish(ctx context.Context, decided error) (*api.DeleteSnap
 			return nil, errors.New("the snapshot is being named")
 		}
 		c.cleared = c.toClear
-		c.checkSuccessors, c.attempted = c.s.prepareDeletion(ctx, &c.deletion) // again, since shard 0 may have been slow
+		c.checkSuccessors, c.attempted = successorsOf(c.s).prepareDeletion(ctx, &c.deletion) // again, since shard 0 may have been slow
 		_, decided = decide(ctx, c.s, withoutResult(c.Decide))
 	}
 }

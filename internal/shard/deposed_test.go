@@ -32,12 +32,14 @@ func (a *waitWatcher) Do(ctx context.Context, priority arbiter.Priority, decide 
 func TestAnswersThatOthersActOnWaitEvenIfTheyWriteNothing(t *testing.T) {
 	ctx := t.Context()
 	const ofLaterGroup = 1 << 50
-	pause := func(s earlyShard) { must(s.PauseCollector(ctx, &api.PauseCollectorRequest{})) }
-	report := func(s earlyShard) { must(s.ReportDoubt(ctx, &api.ReportDoubtRequest{Group: 1})) }
+	pause := func(s earlyShard) { must(s.Jobs().PauseCollector(ctx, &api.PauseCollectorRequest{})) }
+	report := func(s earlyShard) { must(s.Jobs().ReportDoubt(ctx, &api.ReportDoubtRequest{Group: 1})) }
 	for name, call := range map[string]func(earlyShard){
 		"ReportDoubt": report,
 		"Pause":       pause,
-		"Resume":      func(s earlyShard) { must(s.ResumeCollector(ctx, &api.ResumeCollectorRequest{UncleanStop: true})) },
+		"Resume": func(s earlyShard) {
+			must(s.Jobs().ResumeCollector(ctx, &api.ResumeCollectorRequest{UncleanStop: true}))
+		},
 		"Delete": func(s earlyShard) {
 			must(s.Deletions().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: ids.Snapshot{Serial: ofLaterGroup}.String()}))
 		},
@@ -60,14 +62,14 @@ func TestAnswersThatOthersActOnWaitEvenIfTheyWriteNothing(t *testing.T) {
 			must(s.Links().ReleaseLink(ctx, &api.ReleaseLinkRequest{Hold: ids.Hold{Serial: ofLaterGroup}.String()}))
 		},
 		"ClearSnapshots": func(s earlyShard) {
-			must(s.ClearSnapshots(ctx, &api.ClearSnapshotsRequest{Intents: []*api.Intent{{Snapshot: s.snapshot, Intent: ofLaterGroup}}}))
+			must(s.Jobs().ClearSnapshots(ctx, &api.ClearSnapshotsRequest{Intents: []*api.Intent{{Snapshot: s.snapshot, Intent: ofLaterGroup}}}))
 		},
 		"ExpireForwards": func(s earlyShard) {
 			must(s.Links().ExpireForwards(ctx, &api.ExpireForwardsRequest{Tokens: [][]byte{make([]byte, len(ids.Token{}))}}))
 		},
 		"UnknownTicket": func(s earlyShard) {
-			ticket := must(s.signer()).Ticket(must(ids.ParseHolder(s.holder)).Number, numberedToken(9))
-			_, _ = s.AnswerRollCall(ctx, &api.AnswerRollCallRequest{Holder: s.holder, Ticket: ticket})
+			ticket := must(ticketsOf(s.Shard).signer()).Ticket(must(ids.ParseHolder(s.holder)).Number, numberedToken(9))
+			_, _ = s.Jobs().AnswerRollCall(ctx, &api.AnswerRollCallRequest{Holder: s.holder, Ticket: ticket})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -81,7 +83,7 @@ func TestAnswersThatOthersActOnWaitEvenIfTheyWriteNothing(t *testing.T) {
 			})
 			watcher := &waitWatcher{Arbiter: s.Arbiter}
 			s.Arbiter = watcher
-			if must(0, s.AwaitRecord(ctx)); watcher.waited {
+			if must(0, s.Jobs().AwaitRecord(ctx)); watcher.waited {
 				t.Fatal("every answer waits, so the test shows nothing")
 			}
 			if call(s); !watcher.waited {

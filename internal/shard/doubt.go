@@ -19,7 +19,7 @@ import (
 const doubtInterval = time.Second
 
 // DoubtTasks returns the background tasks that end a doubt and clean up after it. Each step handles up to batch items.
-func (s *Shard) DoubtTasks(batch int) []task.Task {
+func (s Doubt) DoubtTasks(batch int) []task.Task {
 	return []task.Task{
 		{Name: "end the doubt", Step: func(ctx context.Context) (time.Duration, error) { return s.endDoubt(ctx, batch) }},
 		{Name: "tidy up after doubts", Step: func(ctx context.Context) (time.Duration, error) { return s.tidyAfterDoubt(ctx, batch) }},
@@ -27,7 +27,7 @@ func (s *Shard) DoubtTasks(batch int) []task.Task {
 }
 
 // endDoubt takes the steps that need other shards.
-func (s *Shard) endDoubt(ctx context.Context, batch int) (time.Duration, error) {
+func (s Doubt) endDoubt(ctx context.Context, batch int) (time.Duration, error) {
 	view := s.Arbiter.Committed()
 	state := view.State()
 	switch {
@@ -44,7 +44,7 @@ func (s *Shard) endDoubt(ctx context.Context, batch int) (time.Duration, error) 
 }
 
 // callRoll asks shard 0 who has yet to answer for this shard's group, and ends any doubt if nobody has.
-func (s *Shard) callRoll(ctx context.Context) (*api.ReportDoubtResponse, error) {
+func (s Doubt) callRoll(ctx context.Context) (*api.ReportDoubtResponse, error) {
 	report, err := decideInBackground(ctx, s, early(func(tx *catalog.Tx) (*api.ReportDoubtRequest, error) {
 		if tx.State.Serials.Inherited { // The rows still name the last group, for which all may have answered.
 			return nil, schema.ErrNoBlock
@@ -69,7 +69,7 @@ func (s *Shard) callRoll(ctx context.Context) (*api.ReportDoubtResponse, error) 
 }
 
 // allHoldsChecked returns a retryable error until every ticket has answered for a shard that has gone back in time.
-func (s *Shard) allHoldsChecked(ctx context.Context) error {
+func (s Doubt) allHoldsChecked(ctx context.Context) error {
 	verdict, err := s.callRoll(ctx)
 	if err != nil || verdict.AllAnswered {
 		return err
@@ -79,7 +79,7 @@ func (s *Shard) allHoldsChecked(ctx context.Context) error {
 }
 
 // voidLostLinks tells every shard of the next gaps. That message waits until the end of the doubt is shipped (L4).
-func (s *Shard) voidLostLinks(ctx context.Context, batch int) error {
+func (s Doubt) voidLostLinks(ctx context.Context, batch int) error {
 	gaps, err := decideInBackground(ctx, s, func(tx *catalog.Tx) ([]schema.Gap, error) { return doubt.UnvoidedGaps(tx, batch), nil })
 	if len(gaps) == 0 {
 		return err
@@ -109,7 +109,7 @@ func (s *Shard) voidLostLinks(ctx context.Context, batch int) error {
 }
 
 // VoidLinks ends the holds of the links that another shard has lost.
-func (s *Shard) VoidLinks(ctx context.Context, req *api.VoidLinksRequest) (*api.VoidLinksResponse, error) {
+func (s Doubt) VoidLinks(ctx context.Context, req *api.VoidLinksRequest) (*api.VoidLinksResponse, error) {
 	if err := checkListable(req.OfShard); err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func (s *Shard) VoidLinks(ctx context.Context, req *api.VoidLinksRequest) (*api.
 }
 
 // tidyAfterDoubt takes the steps that need no other shard.
-func (s *Shard) tidyAfterDoubt(ctx context.Context, batch int) (time.Duration, error) {
+func (s Doubt) tidyAfterDoubt(ctx context.Context, batch int) (time.Duration, error) {
 	view := s.Arbiter.Committed()
 	state := view.State()
 	var step func(*catalog.Tx)
@@ -143,7 +143,7 @@ func (s *Shard) tidyAfterDoubt(ctx context.Context, batch int) (time.Duration, e
 }
 
 // DoubtProblems says what a shard in doubt waits for.
-func (s *Shard) DoubtProblems(state *schema.State) (problems []*api.Problem) {
+func (s Doubt) DoubtProblems(state *schema.State) (problems []*api.Problem) {
 	if !state.InDoubt() {
 		return nil
 	}

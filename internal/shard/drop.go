@@ -21,12 +21,12 @@ import (
 
 // Dropping returns the task that drops what rests on the layers that an operator has given up.
 // Its steps are in catalog/recovery/drop.go, and each decision handles about batch rows.
-func (s *Shard) Dropping(batch int, log *slog.Logger) task.Task {
-	return task.Task{Name: "drop what was given up", Step: (&dropper{Shard: s, batch: batch, log: log}).step}
+func (s Recovery) Dropping(batch int, log *slog.Logger) task.Task {
+	return task.Task{Name: "drop what was given up", Step: (&dropper{Recovery: s, batch: batch, log: log}).step}
 }
 
 type dropper struct {
-	*Shard
+	Recovery
 	batch int
 	log   *slog.Logger
 	dropProgress
@@ -95,7 +95,7 @@ func (d *dropper) endHolds(ctx context.Context, view catalog.Committed) error {
 }
 
 func (d *dropper) stripNames(ctx context.Context) error {
-	named, err := decideInBackground(ctx, d.Shard, func(tx *catalog.Tx) ([]ids.Snapshot, error) { // W1
+	named, err := decideInBackground(ctx, d.core, func(tx *catalog.Tx) ([]ids.Snapshot, error) { // W1
 		return recovery.NamedSnapshots(&tx.View, d.batch), nil
 	})
 	if err != nil {
@@ -118,7 +118,7 @@ func (d *dropper) stripNames(ctx context.Context) error {
 // tellLinks tells the shards of the next page of links. A shard that is down does not hold up the others.
 func (d *dropper) tellLinks(ctx context.Context) error {
 	after := d.lastLink
-	links, err := decideInBackground(ctx, d.Shard, func(tx *catalog.Tx) ([]catalog.LinkPin, error) { // W1
+	links, err := decideInBackground(ctx, d.core, func(tx *catalog.Tx) ([]catalog.LinkPin, error) { // W1
 		return recovery.DyingAbroad(&tx.View, after, d.batch), nil
 	})
 	if err != nil {
@@ -169,7 +169,7 @@ func (d *dropper) endPass(ctx context.Context, drop schema.Drop, readErr error) 
 }
 
 // DropDependents gives up the links to the layers that another shard has dropped, and removes the names of its snapshots.
-func (s *Shard) DropDependents(ctx context.Context, req *api.DropDependentsRequest) (*api.DropDependentsResponse, error) {
+func (s Recovery) DropDependents(ctx context.Context, req *api.DropDependentsRequest) (*api.DropDependentsResponse, error) {
 	parents, err := parseLayers(req.Parents)
 	f := newForm("drop")
 	var snapshots []ids.Snapshot
@@ -198,8 +198,8 @@ type droppedDependents struct {
 	more            bool
 }
 
-func (s *Shard) dropSomeDependents(ctx context.Context, parents []ids.Layer, snapshots []ids.Snapshot) (droppedDependents, error) {
-	return changeNames(ctx, s, func(tx *catalog.Tx) (dropped droppedDependents, _ error) {
+func (s Recovery) dropSomeDependents(ctx context.Context, parents []ids.Layer, snapshots []ids.Snapshot) (droppedDependents, error) {
+	return changeNames(ctx, s.names.s, func(tx *catalog.Tx) (dropped droppedDependents, _ error) {
 		for _, parent := range parents {
 			if stays := recovery.DropLink(tx, parent); !stays {
 				dropped.unlinked = append(dropped.unlinked, parent.String())

@@ -37,7 +37,7 @@ func (p *pair) lose(layer string) {
 
 // drop has a new leader of a shard take the steps of its drop.
 func (p *pair) drop(id int) {
-	p.run([]task.Task{p.shards[id].Dropping(2, slog.New(slog.DiscardHandler))}, "")
+	p.run([]task.Task{p.shards[id].Jobs().Dropping(2, slog.New(slog.DiscardHandler))}, "")
 }
 
 func (p *pair) pin(snapshot string) error {
@@ -46,7 +46,7 @@ func (p *pair) pin(snapshot string) error {
 }
 
 func (p *pair) tryResume(id int) error {
-	_, err := p.shards[id].ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{PauseVersion: p.state(id).Pauses.Version})
+	_, err := p.shards[id].Jobs().ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{PauseVersion: p.state(id).Pauses.Version})
 	return shard.Explain(err)
 }
 
@@ -70,7 +70,7 @@ func TestADropThatASalvageInheritedWithNoVersionEnds(t *testing.T) {
 	p := newPair(t)
 	p.do(0, func(tx *catalog.Tx) { tx.State.Drop = schema.Drop{UnderWay: true} })
 	p.drop(0)
-	if _, err := p.shards[0].CountLosses(t.Context(), &api.CountLossesRequest{}); err != nil {
+	if _, err := p.shards[0].Jobs().CountLosses(t.Context(), &api.CountLossesRequest{}); err != nil {
 		t.Error(err)
 	}
 }
@@ -204,7 +204,7 @@ func TestALinkIsGivenUpOnlyIfItsParentIsGone(t *testing.T) {
 			want = schema.SnapshotDeleted
 		}
 		p.do(0, recovery.MarkSalvaged)
-		if _, err := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{Restored: true, PauseVersion: p.state(0).Pauses.Version}); err == nil {
+		if _, err := p.shards[0].Jobs().ResumeCollector(t.Context(), &api.ResumeCollectorRequest{Restored: true, PauseVersion: p.state(0).Pauses.Version}); err == nil {
 			t.Error("deletion was resumed while another shard misses a parent")
 		}
 		p.acceptLoss(1)
@@ -218,15 +218,15 @@ func TestALinkIsGivenUpOnlyIfItsParentIsGone(t *testing.T) {
 // A holder that has found its holds safe after one loss may lose them in the next.
 func TestEachAcceptedLossHasARollCallOfItsOwn(t *testing.T) {
 	p := newPair(t)
-	ticket := must(p.shards[0].TakeTicket(t.Context(), &api.TakeTicketRequest{Token: p.token(), Holder: p.holder})).Ticket
+	ticket := must(p.shards[0].Jobs().TakeTicket(t.Context(), &api.TakeTicketRequest{Token: p.token(), Holder: p.holder})).Ticket
 	answer := func() {
 		req := &api.AnswerRollCallRequest{Holder: p.holder, Ticket: ticket}
-		req.Answers = must(p.shards[0].AnswerRollCall(t.Context(), req)).RollCall
-		must(p.shards[0].AnswerRollCall(t.Context(), req))
+		req.Answers = must(p.shards[0].Jobs().AnswerRollCall(t.Context(), req)).RollCall
+		must(p.shards[0].Jobs().AnswerRollCall(t.Context(), req))
 	}
 	for loss := range 2 {
 		p.lose(p.parent())
-		p.run(p.shards[0].DoubtTasks(10), "")
+		p.run(p.shards[0].Jobs().DoubtTasks(10), "")
 		answer() // too early, since no hold has ended yet
 		p.drop(0)
 		if err := p.tryResume(0); api.ReasonOf(err) != api.Unavailable {

@@ -38,7 +38,7 @@ func newEarlyShard(t *testing.T) earlyShard {
 	s.Peers = alone{s: s.Shard}
 	s.commit(catalogtest.Own)
 	s.commit(func(tx *catalog.Tx) { registry.Found(tx, "secret", 1) })
-	s.holder = must(s.RegisterHost(ctx, &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
+	s.holder = must(s.Jobs().RegisterHost(ctx, &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
 	specs := []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}}
 	hold := must(s.AddLayers(ctx, &api.AddLayersRequest{Token: numberedToken(1).String(), Holder: s.holder, Layers: specs})).Hold
 	s.snapshot = must(s.Publish(ctx, &api.PublishRequest{Token: numberedToken(2).String(), Holder: s.holder, Head: hold.Layer})).Snapshot.Id
@@ -134,7 +134,7 @@ func TestReceipts(t *testing.T) {
 	})
 	t.Run("IsRefusedIfAnyByteIsChanged", func(t *testing.T) {
 		s := regroup(t)
-		signed := must(s.signer()).Receipt(receipt)
+		signed := must(ticketsOf(s.Shard).signer()).Receipt(receipt)
 		for i := range signed {
 			signed[i] ^= 1
 			for _, damaged := range [][]byte{signed, signed[:i+1]} {
@@ -150,8 +150,8 @@ func TestReceipts(t *testing.T) {
 
 func TestATicketIsOnlyForItsHolder(t *testing.T) {
 	s := newEarlyShard(t)
-	ticket := must(s.TakeTicket(t.Context(), &api.TakeTicketRequest{Token: numberedToken(3).String(), Holder: s.holder})).Ticket
-	other := must(s.RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "other", BootId: "b"})).Holder
+	ticket := must(s.Jobs().TakeTicket(t.Context(), &api.TakeTicketRequest{Token: numberedToken(3).String(), Holder: s.holder})).Ticket
+	other := must(s.Jobs().RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "other", BootId: "b"})).Holder
 	target := &api.PinRequest_Snapshot{Snapshot: s.snapshot}
 	_, err := s.Pin(t.Context(), &api.PinRequest{Token: numberedToken(4).String(), Holder: other, Target: target, Ticket: ticket})
 	if !api.InvalidTicket.In(err) {
@@ -162,7 +162,7 @@ func TestATicketIsOnlyForItsHolder(t *testing.T) {
 func TestAHolderHasOnlySoManyTickets(t *testing.T) {
 	s := newEarlyShard(t)
 	take := func(n uint64) error {
-		_, err := s.TakeTicket(t.Context(), &api.TakeTicketRequest{Token: numberedToken(10 + n).String(), Holder: s.holder})
+		_, err := s.Jobs().TakeTicket(t.Context(), &api.TakeTicketRequest{Token: numberedToken(10 + n).String(), Holder: s.holder})
 		return err
 	}
 	for n := range uint64(doubt.MostTickets) {
@@ -171,7 +171,7 @@ func TestAHolderHasOnlySoManyTickets(t *testing.T) {
 	if err := take(doubt.MostTickets); api.ReasonOf(err) != api.InvalidArgument {
 		t.Errorf("one more got %v", err)
 	}
-	must(s.ReturnTicket(t.Context(), &api.ReturnTicketRequest{Enrolment: numberedToken(10).String(), Holder: s.holder}))
+	must(s.Jobs().ReturnTicket(t.Context(), &api.ReturnTicketRequest{Enrolment: numberedToken(10).String(), Holder: s.holder}))
 	must(0, take(doubt.MostTickets))
 }
 
@@ -231,7 +231,7 @@ func TestANewShardJoinsOnlyOnceItHasARecord(t *testing.T) {
 	go loop.Run(ctx)
 	errBucket := errors.New("the bucket is down")
 	second := &Shard{ID: 1, Arbiter: loop, Peers: joinedTo{first: first.Shard}, Announce: func(context.Context) error { return errBucket }}
-	if err := second.Start(ctx, 1); !errors.Is(err, errBucket) {
+	if err := second.Jobs().Start(ctx, 1); !errors.Is(err, errBucket) {
 		t.Errorf("the shard has joined with no record: %v", err)
 	}
 }
@@ -242,9 +242,9 @@ type joinedTo struct {
 }
 
 func (p joinedTo) CountShards(ctx context.Context, req *api.CountShardsRequest) (*api.CountShardsResponse, error) {
-	return p.first.CountShards(ctx, req)
+	return p.first.Jobs().CountShards(ctx, req)
 }
 
 func (p joinedTo) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
-	return p.first.JoinShard(ctx, req)
+	return p.first.Jobs().JoinShard(ctx, req)
 }

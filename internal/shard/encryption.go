@@ -15,24 +15,24 @@ import (
 
 // offer wraps the encryption key that a request has, if any. The key is not part of the request's
 // fingerprint, because the layer's kind determines it.
-func (s *Shard) offer(key []byte) (policy.OfferedKey, error) {
+func (s SnapshotKeys) offer(key []byte) (policy.OfferedKey, error) {
 	if len(key) == 0 {
 		return policy.OfferedKey{}, nil
 	}
-	if len(key) != ids.EncryptionKeySize || s.Keys == nil {
+	if len(key) != ids.EncryptionKeySize || s.keys == nil {
 		return policy.OfferedKey{}, api.Errorf(api.InvalidArgument, "encryption_key: give %d bytes, or none", ids.EncryptionKeySize)
 	}
-	wrapped, err := s.Keys.Wrap(key)
+	wrapped, err := s.keys.Wrap(key)
 	return policy.OfferedKey{Check: ids.CheckOfKey(key), Wrapped: string(wrapped)}, err
 }
 
 // reveal returns the key of a hold that is in force, or nil. It is the only way in
 // which a key leaves a node.
-func (s *Shard) reveal(hold schema.Hold) ([]byte, error) {
+func (s SnapshotKeys) reveal(hold schema.Hold) ([]byte, error) {
 	if hold.Key == "" {
 		return nil, nil
 	}
-	key, err := s.Keys.Unwrap([]byte(hold.Key))
+	key, err := s.keys.Unwrap([]byte(hold.Key))
 	if err != nil && !keyring.MayYetOpen(err) {
 		s.noteUndecryptable(hold.Snapshot)
 	}
@@ -48,11 +48,11 @@ func (s *Shard) reveal(hold schema.Hold) ([]byte, error) {
 // checkUnwraps fails if this node cannot unwrap a snapshot's key, as after the loss of a root
 // key. Such a snapshot cannot be restored, so no older one may be deleted in its favour. The
 // error is final only if it is certain.
-func (s *Shard) checkUnwraps(snapshot schema.Snapshot) error {
+func (s SnapshotKeys) checkUnwraps(snapshot schema.Snapshot) error {
 	if snapshot.Key == "" {
 		return nil
 	}
-	_, err := s.Keys.Unwrap([]byte(snapshot.Key))
+	_, err := s.keys.Unwrap([]byte(snapshot.Key))
 	if keyring.MayYetOpen(err) {
 		return fmt.Errorf("snapshot %v cannot be decrypted until this node has read the keyring again: %v", snapshot.ID, err)
 	}
@@ -65,7 +65,7 @@ func (s *Shard) checkUnwraps(snapshot schema.Snapshot) error {
 
 // CheckKeys reports each snapshot whose key this node cannot unwrap, or whose key does not match
 // its head. It fails, and may be repeated, if this node has yet to look for a root key in the bucket.
-func (s *Shard) CheckKeys(ctx context.Context, report func(problem string)) error {
+func (s SnapshotKeys) CheckKeys(ctx context.Context, report func(problem string)) error {
 	const page = 1000
 	view := s.Arbiter.Committed()
 	for after := uint64(0); ctx.Err() == nil; {
@@ -88,8 +88,8 @@ func (s *Shard) CheckKeys(ctx context.Context, report func(problem string)) erro
 	return ctx.Err()
 }
 
-func (s *Shard) checkStoredKey(k inspect.StoredKey) error {
-	key, err := s.Keys.Unwrap([]byte(k.Wrapped))
+func (s SnapshotKeys) checkStoredKey(k inspect.StoredKey) error {
+	key, err := s.keys.Unwrap([]byte(k.Wrapped))
 	if err == nil && ids.CheckOfKey(key) != k.Check {
 		return errors.New("its key is another layer's")
 	}

@@ -22,8 +22,8 @@ func Namespace(asked string) (string, error) {
 }
 
 // shippedHead returns the last head that this epoch has written, with its increments.
-func (s *Shard) shippedHead() (*bucketlog.Head, error) {
-	if s.Events == nil {
+func (s History) shippedHead() (*bucketlog.Head, error) {
+	if s.events == nil {
 		return nil, errors.New("the shard ships no log")
 	}
 	head, err := s.Owner.ShippedHead()
@@ -34,17 +34,17 @@ func (s *Shard) shippedHead() (*bucketlog.Head, error) {
 }
 
 // FindEventPlace returns a place from which to read the shard's events.
-func (s *Shard) FindEventPlace(ctx context.Context, req *api.FindEventPlaceRequest) (*api.EventPlace, error) {
+func (s History) FindEventPlace(ctx context.Context, req *api.FindEventPlaceRequest) (*api.EventPlace, error) {
 	head, err := s.shippedHead()
 	if err != nil {
 		return nil, err
 	}
-	if err := s.AwaitRecord(ctx); err != nil { // This is the later commit that Newest needs.
+	if err := s.recovery.AwaitRecord(ctx); err != nil { // This is the later commit that Newest needs.
 		return nil, err
 	}
-	find := s.Events.Oldest
+	find := s.events.Oldest
 	if req.Now {
-		find = s.Events.Newest
+		find = s.events.Newest
 	}
 	place, err := find(ctx, head, req.Share)
 	if err != nil {
@@ -54,8 +54,8 @@ func (s *Shard) FindEventPlace(ctx context.Context, req *api.FindEventPlaceReque
 }
 
 // ListShardEvents first has all earlier decisions shipped, also those for which nobody waits, such as an expiry.
-func (s *Shard) ListShardEvents(ctx context.Context, req *api.ListShardEventsRequest) (*api.ListShardEventsResponse, error) {
-	if err := s.AwaitRecord(ctx); err != nil {
+func (s History) ListShardEvents(ctx context.Context, req *api.ListShardEventsRequest) (*api.ListShardEventsResponse, error) {
+	if err := s.recovery.AwaitRecord(ctx); err != nil {
 		return nil, err
 	}
 	below := s.Owner.ShippedBelow()
@@ -76,7 +76,7 @@ func (s *Shard) ListShardEvents(ctx context.Context, req *api.ListShardEventsReq
 	}
 	var page events.Page
 	if err = events.CheckHistory(view.View, req.After); err == nil {
-		page, err = s.Events.Read(ctx, events.Query{
+		page, err = s.events.Read(ctx, events.Query{
 			Head: head, ShippedBelow: below, After: req.After, Wants: wants,
 			MaxEvents: int(req.MaxEvents), MaxBytes: int(req.MaxBytes), Share: req.Share,
 		})

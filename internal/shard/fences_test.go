@@ -77,7 +77,7 @@ func (c *crowd) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) 
 func (c *crowd) register(hosts int) (holders []string) {
 	for i := range hosts {
 		req := &api.RegisterHostRequest{Host: fmt.Sprint("host", i), BootId: "boot"}
-		holders = append(holders, must(c.shards[0].RegisterHost(c.t.Context(), req)).Holder)
+		holders = append(holders, must(c.shards[0].Jobs().RegisterHost(c.t.Context(), req)).Holder)
 	}
 	return holders
 }
@@ -186,7 +186,7 @@ func TestAShardThatHasJoinedGetsTheLaterFences(t *testing.T) {
 	must(0, c.shards[0].Arbiter.Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) { tx.State.Shards = 2 }))
 	holders := c.register(2)
 	must(0, c.fence(t.Context(), holders[0]))
-	if copied := must(c.shards[0].JoinShard(t.Context(), &api.JoinShardRequest{Shard: 2})).Fenced; len(copied) != 1 {
+	if copied := must(c.shards[0].Jobs().JoinShard(t.Context(), &api.JoinShardRequest{Shard: 2})).Fenced; len(copied) != 1 {
 		t.Errorf("the new shard is to copy %v", copied)
 	}
 	must(0, c.fence(t.Context(), holders[1]))

@@ -15,7 +15,7 @@ import (
 const maxEnded = 1_000_000
 
 // PlanShardDeletion says what a deletion would free on this shard.
-func (s *Shard) PlanShardDeletion(ctx context.Context, req *api.PlanShardDeletionRequest) (*api.PlanShardDeletionResponse, error) {
+func (s Inspection) PlanShardDeletion(ctx context.Context, req *api.PlanShardDeletionRequest) (*api.PlanShardDeletionResponse, error) {
 	f := newForm("plan")
 	namespace := f.namespace(req.Request.GetNamespace())
 	var snapshots []uint64
@@ -32,7 +32,7 @@ func (s *Shard) PlanShardDeletion(ctx context.Context, req *api.PlanShardDeletio
 	}
 	return look(ctx, s, func(view catalog.Committed) (*api.PlanShardDeletionResponse, error) {
 		var freed inspect.Freed
-		err := s.Admission.listInTurn(ctx, req.Share, func() {
+		err := s.admission.listInTurn(ctx, req.Share, func() {
 			if req.Request.GetEverything() {
 				ending.AddNamespace(view.View, namespace, maxEnded)
 			}

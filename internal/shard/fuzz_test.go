@@ -99,7 +99,7 @@ func newShard(ctx context.Context) (*Shard, []proto.Message) {
 	must(0, s.do(ctx, func(tx *catalog.Tx) { registry.Found(tx, "secret", 1) }))
 	token := func(n uint64) string { return ids.TokenAt(1<<41, 0, n).String() }
 	specs := []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}}
-	holder := must(s.RegisterHost(ctx, &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
+	holder := must(s.Jobs().RegisterHost(ctx, &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
 	hold := must(s.AddLayers(ctx, &api.AddLayersRequest{Token: token(1), Holder: holder, Layers: specs})).Hold
 	snapshot := must(s.Publish(ctx, &api.PublishRequest{Token: token(2), Holder: holder, Head: hold.Layer})).Snapshot.Id
 	named := must(s.Publish(ctx, &api.PublishRequest{Token: token(4), Holder: holder, Head: hold.Layer, Labels: map[string]string{"a": "b"}})).Snapshot.Id
@@ -170,14 +170,14 @@ func FuzzRequests(f *testing.F) {
 		try(t, data, s.Release)
 		try(t, data, s.CancelPins)
 		try(t, data, s.Deletions().DeleteSnapshot)
-		try(t, data, s.RegisterHost)
+		try(t, data, s.Jobs().RegisterHost)
 		try(t, data, s.Fences().FenceHost)
 		try(t, data, func(ctx context.Context, req *api.FenceHostsRequest) (*api.FenceHostsResponse, error) {
 			return s.Fences().FenceHosts(ctx, req, func([]ids.Holder) error { return nil })
 		})
-		try(t, data, s.ListHolders)
+		try(t, data, s.Jobs().ListHolders)
 		try(t, data, s.ListShardHolds)
-		try(t, data, s.ListShardSnapshots)
+		try(t, data, s.Jobs().ListShardSnapshots)
 		try(t, data, s.LoadFiller)
 		view := s.Arbiter.Committed()
 		if suspects, _ := inspect.CheckPage(view.View, nil, 1<<20); len(suspects) > 0 {

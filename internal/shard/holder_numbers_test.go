@@ -19,7 +19,7 @@ import (
 type currentHosts struct{ p *pair }
 
 func (c currentHosts) Known(holder uint32) (string, bool) {
-	hosts := must(c.p.shards[0].ListHosts(c.p.t.Context(), &api.ListHostsRequest{AfterHolder: holder - 1})).Hosts
+	hosts := must(c.p.shards[0].Jobs().ListHosts(c.p.t.Context(), &api.ListHostsRequest{AfterHolder: holder - 1})).Hosts
 	if len(hosts) == 0 {
 		return "", false
 	}
@@ -34,7 +34,7 @@ func (c currentHosts) Of(_ context.Context, holder uint32) (string, error) {
 func (currentHosts) Holders() iter.Seq[uint32] { return func(func(uint32) bool) {} }
 
 func (p *pair) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
-	return p.shards[0].ListHosts(ctx, req)
+	return p.shards[0].Jobs().ListHosts(ctx, req)
 }
 
 // loseInRollback registers a host, and takes catalog and bucket back to where its number is the next.
@@ -180,7 +180,7 @@ func TestAGuessAtAForgottenHoldersIDIsCorrected(t *testing.T) {
 	p.do(0, guess)
 	p.do(0, func(tx *catalog.Tx) { _ = registry.Heard(tx, forgotten) })
 	p.do(0, guess)
-	if listed := must(p.shards[0].ListHolders(t.Context(), &api.ListHoldersRequest{})).Holders[0]; listed.Id != forgotten.String() {
+	if listed := must(p.shards[0].Jobs().ListHolders(t.Context(), &api.ListHoldersRequest{})).Holders[0]; listed.Id != forgotten.String() {
 		t.Errorf("%v is listed as %v", forgotten, listed)
 	}
 }
@@ -206,15 +206,15 @@ type pairExplainer struct {
 }
 
 func (e pairExplainer) ReadReferences(ctx context.Context, req *api.ReadReferencesRequest) (*api.ReadReferencesResponse, error) {
-	return e.p.shards[req.Shard].ReadReferences(ctx, req)
+	return e.p.shards[req.Shard].Jobs().ReadReferences(ctx, req)
 }
 
 func (e pairExplainer) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
-	return e.p.shards[req.Shard].FindHolds(ctx, req)
+	return e.p.shards[req.Shard].Jobs().FindHolds(ctx, req)
 }
 
 func (e pairExplainer) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
-	return e.p.shards[0].ReadHolders(ctx, req)
+	return e.p.shards[0].Jobs().ReadHolders(ctx, req)
 }
 
 // An operator fences the holders that no running host has. So a holder that shard 0 has forgotten is shown
@@ -241,7 +241,7 @@ func TestAForgottenHolderIsShownUnderItsOwnID(t *testing.T) {
 	askWhy("before shard 0 has heard of the holder")
 	must(p.RecallHolder(t.Context(), &api.RecallHolderRequest{Holder: p.holder}))
 	askWhy("once shard 0 has heard of the holder")
-	if listed := must(p.shards[0].ListHolders(t.Context(), &api.ListHoldersRequest{})).Holders[0]; listed.Id != p.holder {
+	if listed := must(p.shards[0].Jobs().ListHolders(t.Context(), &api.ListHoldersRequest{})).Holders[0]; listed.Id != p.holder {
 		t.Errorf("%s is listed as %v", p.holder, listed)
 	}
 }
@@ -252,7 +252,7 @@ func TestAForgottenHolderWithNoRowCanBeFenced(t *testing.T) {
 	forgotten := must(ids.ParseHolder(p.register("forgotten")))
 	rollBack()
 	p.register("newcomer")
-	must(p.shards[0].ListHosts(t.Context(), &api.ListHostsRequest{}))
+	must(p.shards[0].Jobs().ListHosts(t.Context(), &api.ListHostsRequest{}))
 	p.do(0, func(tx *catalog.Tx) { must(tx.Fence(forgotten, "")) })
 }
 
@@ -260,7 +260,7 @@ func TestAForgottenHolderWithHoldsIsListedAndCanBeFenced(t *testing.T) {
 	p := newPair(t)
 	p.holder = p.loseInRollback("forgotten").String()
 	must(p.shards[1].AddLayers(t.Context(), p.request("")))
-	listed := must(p.shards[0].ListHolders(t.Context(), &api.ListHoldersRequest{})).Holders[0]
+	listed := must(p.shards[0].Jobs().ListHolders(t.Context(), &api.ListHoldersRequest{})).Holders[0]
 	p.do(0, func(tx *catalog.Tx) { must(tx.Fence(must(ids.ParseHolder(listed.Id)), "")) })
 	if listed.Id != p.holder {
 		t.Errorf("the first holder listed is %v", listed)

@@ -17,7 +17,7 @@ import (
 )
 
 // RegisterHost returns the holder for one boot of a host. It runs on shard 0.
-func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
+func (s Holders) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
 	f := newForm("register")
 	host := f.text("host", req.Host, 1, maxName)
 	boot := f.text("boot_id", req.BootId, 1, maxName)
@@ -45,11 +45,11 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 // checkNumber refuses a holder whose number another machine has. That happens after a rollback of
 // both catalog and bucket, and the other's fence would end the holds of both (I14).
 // It goes by the node's list of hosts. A holder that is newer than that list waits for shard 0, unless it has a hold here already.
-func (s *Shard) checkNumber(ctx context.Context, holder ids.Holder) error {
-	if s.KnownHosts == nil {
+func (s Holders) checkNumber(ctx context.Context, holder ids.Holder) error {
+	if s.knownHosts == nil {
 		return nil
 	}
-	host, listed := s.KnownHosts.Known(holder.Number)
+	host, listed := s.knownHosts.Known(holder.Number)
 	if listed && (host == "" || holder.TaggedFor(host)) {
 		return nil
 	}
@@ -87,7 +87,7 @@ func (s *Shard) checkNumber(ctx context.Context, holder ids.Holder) error {
 }
 
 // untaggedIsForeign asks shard 0 whether a holder's number belongs to another. An ID with no tag does not say which machine it is of.
-func (s *Shard) untaggedIsForeign(ctx context.Context, holder ids.Holder) (bool, error) {
+func (s Holders) untaggedIsForeign(ctx context.Context, holder ids.Holder) (bool, error) {
 	reply, err := s.Peers.ListHosts(ctx, &api.ListHostsRequest{AfterHolder: math.MaxUint32, CheckHolder: holder.String()})
 	if err != nil {
 		return false, err
@@ -103,16 +103,16 @@ const briefLookUpTimeout = 250 * time.Millisecond
 
 // keepNumber returns the host that has a holder's number, or "". If shard 0 has yet to issue that number, it is reminded of
 // the holder, so that it will skip the number. The list of hosts is then read again, in case the reminder has come too late.
-func (s *Shard) keepNumber(ctx context.Context, holder ids.Holder) (host string, _ error) {
-	_, err := s.KnownHosts.Of(ctx, holder.Number)
-	if host, listed := s.KnownHosts.Known(holder.Number); listed || err != nil {
+func (s Holders) keepNumber(ctx context.Context, holder ids.Holder) (host string, _ error) {
+	_, err := s.knownHosts.Of(ctx, holder.Number)
+	if host, listed := s.knownHosts.Known(holder.Number); listed || err != nil {
 		return host, err
 	}
 	_, err = s.Peers.RecallHolder(ctx, &api.RecallHolderRequest{Holder: holder.String()})
 	if err != nil {
 		return "", err
 	}
-	host, err = s.KnownHosts.Of(ctx, holder.Number)
+	host, err = s.knownHosts.Of(ctx, holder.Number)
 	if err == nil {
 		s.keptNumbers.Store(holder, true)
 	}
@@ -120,7 +120,7 @@ func (s *Shard) keepNumber(ctx context.Context, holder ids.Holder) (host string,
 }
 
 // RecallHolder keeps the number of a holder that the catalog has lost from being issued again. It runs on shard 0.
-func (s *Shard) RecallHolder(ctx context.Context, req *api.RecallHolderRequest) (*api.RecallHolderResponse, error) {
+func (s Holders) RecallHolder(ctx context.Context, req *api.RecallHolderRequest) (*api.RecallHolderResponse, error) {
 	f := newForm("recall")
 	holder := field(f, "holder", req.Holder, ids.ParseHolder)
 	if f.err != nil {
@@ -131,7 +131,7 @@ func (s *Shard) RecallHolder(ctx context.Context, req *api.RecallHolderRequest) 
 
 // ListHolders lists the holders of a host, or of all hosts. It runs on shard 0. A page takes too
 // many reads for a decision, so it is read outside the arbiter's order.
-func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
+func (s Holders) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
 	f := newForm("list")
 	host := f.text("host", req.Host, 0, maxName)
 	after := optional(f, "page_token", req.PageToken, ids.ParseHolder)
@@ -157,7 +157,7 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 }
 
 // ListHosts says which host each holder belongs to, for package auth. It runs on shard 0.
-func (s *Shard) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
+func (s Holders) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
 	const page = 256 // small, because it is read in a decision, which grants wait for
 	// This waits for no ownership record, because there may be many pages, and no history gives a
 	// number to another host (I14).
@@ -178,7 +178,7 @@ func (s *Shard) Tasks(batch int) []task.Task {
 		}
 		return 0, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.Drain(batch) })
 	}}
-	compare := task.Task{Name: "compare loads", Step: s.compareLoadsWhileAwake()}
+	compare := task.Task{Name: "compare loads", Step: loadsOf(s).compareLoadsWhileAwake()}
 	trash := task.Task{Name: "empty the trash", Step: s.Deletions().emptyTrash}
 	rename := task.Task{Name: "give names back", Step: s.Names().DriveRenamings}
 	if s.ID != 0 {

@@ -44,14 +44,14 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 	if f.err != nil {
 		return f.err
 	}
-	if err := s.checkNumber(ctx, pin.Holder); err != nil {
+	if err := holdersOf(s).checkNumber(ctx, pin.Holder); err != nil {
 		return err
 	}
-	pin.Key, err = s.offer(req.EncryptionKey)
+	pin.Key, err = snapshotKeysOf(s).offer(req.EncryptionKey)
 	if err != nil {
 		return err
 	}
-	pin.Caller, err = s.callerOf(pin.Holder.Number, req)
+	pin.Caller, err = ticketsOf(s).callerOf(pin.Holder.Number, req)
 	if err != nil {
 		return err
 	}
@@ -150,7 +150,7 @@ func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.H
 	if hold.Released {
 		return reply, nil
 	}
-	reply.EncryptionKey, err = s.reveal(hold)
+	reply.EncryptionKey, err = snapshotKeysOf(s).reveal(hold)
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +158,7 @@ func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.H
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := s.settle(reply.Hold, schema.Receipt{Hold: hold}, req)
+	receipt, err := ticketsOf(s).settle(reply.Hold, schema.Receipt{Hold: hold}, req)
 	if err != nil {
 		return nil, err
 	}
@@ -247,7 +247,7 @@ func (c *releaseCall) Prepare(ctx context.Context) (err error) {
 	if f.err != nil {
 		return f.err
 	}
-	c.receipt, err = c.s.openReceipt(c.hold, c.req.Receipt)
+	c.receipt, err = ticketsOf(c.s).openReceipt(c.hold, c.req.Receipt)
 	if err != nil || !c.req.ByOperator {
 		return err
 	}
@@ -261,7 +261,7 @@ func (c *releaseCall) Decide(tx *catalog.Tx) error {
 	if c.receipt != nil {
 		tx.ReleaseToken(*c.receipt)
 	}
-	if c.s.caller(c.req.Durable, len(c.req.Ticket) > 0).Durable {
+	if ticketsOf(c.s).caller(c.req.Durable, len(c.req.Ticket) > 0).Durable {
 		tx.StandsInOutage = true
 		tx.RestsOn(max(tx.LastWrite(), hold.Serial)) // A deposed group finds nothing to release of a later one's hold.
 	} else {
@@ -275,7 +275,7 @@ func (c *releaseCall) Reply(_ context.Context, decided error) (proto.Message, er
 	if decided != nil || len(c.req.Ticket) == 0 {
 		return &api.ReleaseResponse{}, decided
 	}
-	return &api.ReleaseResponse{Settlement: c.s.settlement(c.stamp)}, nil
+	return &api.ReleaseResponse{Settlement: ticketsOf(c.s).settlement(c.stamp)}, nil
 }
 
 func (c *releaseCall) End() {}
@@ -291,7 +291,7 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 	if f.err != nil {
 		return nil, f.err
 	}
-	if err := s.checkNumber(ctx, holder); err != nil {
+	if err := holdersOf(s).checkNumber(ctx, holder); err != nil {
 		return nil, err
 	}
 	list := func(view catalog.Committed) (*api.ListHoldsResponse, error) {

@@ -73,7 +73,7 @@ func (c *publishCall) StartGather(b *batch.Batch, next batch.Step) bool {
 
 // endIntents ends the intents of earlier epochs. After a cold start their publishes may have been answered (T3).
 // Otherwise this shard has every commit, so they were not. It comes before all that could keep an intent from fitting, such as a move of the horizon.
-func (s *Shard) endIntents(ctx context.Context) error {
+func (s Joining) endIntents(ctx context.Context) error {
 	const perDecision = 256
 	view := s.Arbiter.Committed()
 	left, startedCold := intent.All(view.View), view.State().Mode.Starting()
@@ -102,23 +102,23 @@ func (s *Shard) endIntents(ctx context.Context) error {
 }
 
 // lookForIntended does not keep the shard from serving for long. The collector goes on looking for a layer that it has not found.
-func (s *Shard) lookForIntended(ctx context.Context, layers []schema.Layer) catalog.Verdicts {
+func (s Joining) lookForIntended(ctx context.Context, layers []schema.Layer) catalog.Verdicts {
 	const tries, pause = 5, 200 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
 	verdicts := catalog.Verdicts{}
 	for try := 0; try < tries && len(layers) > 0 && ctx.Err() == nil; try++ {
-		if try > 0 && s.Sleep != nil {
-			s.Sleep(ctx, pause<<(try-1))
+		if try > 0 && s.sleep != nil {
+			s.sleep(ctx, pause<<(try-1))
 		}
-		found, _ := s.Store.Verify(ctx, layers)
+		found, _ := s.store.Verify(ctx, layers)
 		maps.Copy(verdicts, found)
 		layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return found[l.ID] })
 	}
 	return verdicts
 }
 
-func (s *Shard) dropAbandonedIntents(ctx context.Context) (time.Duration, error) {
+func (s Joining) dropAbandonedIntents(ctx context.Context) (time.Duration, error) {
 	const every = 5 * time.Second
 	if view := s.Arbiter.Committed(); view.Count(schema.Table(schema.TablePublishIntent), 1) == 0 {
 		return task.Idle(ctx, every), view.Err()

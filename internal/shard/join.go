@@ -20,14 +20,14 @@ import (
 // runs (I12). A new shard 0 starts the list with this many shards. Any other new
 // shard announces itself in the bucket, then joins the list, then copies the fences and the
 // settings, and only then may grant (I9), or delete what a least time in the trash must keep.
-func (s *Shard) Start(ctx context.Context, shards int) error {
+func (s Joining) Start(ctx context.Context, shards int) error {
 	do := func(f func(*catalog.Tx)) error { return s.Arbiter.Do(ctx, arbiter.Grant, f) }
 	ready, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
-		recovery.NoteColdStart(tx, s.ColdStart, s.KeptSince)
-		recovery.NoteGroup(tx, s.EngineGroup)
+		recovery.NoteColdStart(tx, s.coldStart, s.keptSince)
+		recovery.NoteGroup(tx, s.engineGroup)
 		recovery.SkipSerials(tx)
 		tx.ClearOthers()
-		s.noteForeignLosses(tx)
+		s.losses.noteForeignLosses(tx)
 		return tx.State.Ready, nil
 	})
 	if err != nil {
@@ -38,10 +38,10 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 	}
 	if s.ID == 0 {
 		secret := rand.Text()
-		if s.StoreTime == nil {
+		if s.storeTime == nil {
 			return do(func(tx *catalog.Tx) { registry.Found(tx, secret, shards) })
 		}
-		now := s.StoreTime().UnixMilli()
+		now := s.storeTime().UnixMilli()
 		return do(func(tx *catalog.Tx) { registry.FoundAt(tx, secret, shards, now) })
 	}
 	if err := s.announce(ctx); err != nil {
@@ -81,9 +81,9 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 }
 
 // HorizonProblems says if the shard refuses new tokens, because its horizon is ahead of the node's clock and the store's.
-func (s *Shard) HorizonProblems(now time.Time) []*api.Problem {
+func (s Joining) HorizonProblems(now time.Time) []*api.Problem {
 	horizon := time.UnixMilli(s.Arbiter.Committed().State().Horizon)
-	if !horizon.After(now) || s.StoreTime != nil && !horizon.After(s.StoreTime()) {
+	if !horizon.After(now) || s.storeTime != nil && !horizon.After(s.storeTime()) {
 		return nil
 	}
 	return []*api.Problem{{
@@ -97,18 +97,18 @@ func (s *Shard) HorizonProblems(now time.Time) []*api.Problem {
 // announce records this shard in the bucket, but only once shard 0 serves. If two clusters are
 // founded on one bucket, the one that has lost the race for shard 0 must not win the other shards
 // (I15).
-func (s *Shard) announce(ctx context.Context) error {
-	if s.Announce == nil {
+func (s Joining) announce(ctx context.Context) error {
+	if s.announceInBucket == nil {
 		return nil
 	}
 	if _, err := s.Peers.CountShards(ctx, &api.CountShardsRequest{}); err != nil {
 		return err
 	}
-	return s.Announce(ctx)
+	return s.announceInBucket(ctx)
 }
 
 // JoinShard lists a shard and returns a page of fences. It runs on shard 0.
-func (s *Shard) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
+func (s Joining) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
 	if err := checkListable(req.Shard); err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func checkListable(shard uint32) error {
 }
 
 // CountShards returns the length of the list. It runs on shard 0.
-func (s *Shard) CountShards(ctx context.Context, _ *api.CountShardsRequest) (*api.CountShardsResponse, error) {
+func (s Joining) CountShards(ctx context.Context, _ *api.CountShardsRequest) (*api.CountShardsResponse, error) {
 	return peek(ctx, s, func(view catalog.Committed) (*api.CountShardsResponse, error) {
 		return &api.CountShardsResponse{Shards: uint32(view.State().Shards)}, nil
 	})

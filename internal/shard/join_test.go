@@ -18,7 +18,7 @@ func TestStatusTellsOfAHorizonThatIsAhead(t *testing.T) {
 		{dayBefore, dayBefore, 1},
 	} {
 		s.StoreTime = func() time.Time { return c.store }
-		if problems := s.HorizonProblems(c.node); len(problems) != c.want {
+		if problems := s.Jobs().HorizonProblems(c.node); len(problems) != c.want {
 			t.Errorf("with the node's clock at %v and the store's at %v, the problems are %v", c.node, c.store, problems)
 		}
 	}

@@ -33,15 +33,15 @@ type keyScan struct {
 }
 
 // KeyScan returns the task that goes round the shard's snapshots, and unwraps their keys.
-func (s *Shard) KeyScan() task.Task {
+func (s SnapshotKeys) KeyScan() task.Task {
 	return task.Task{Name: "look for snapshots that cannot be decrypted", Step: s.scanKeys}
 }
 
 // scanKeys stays with a suspect until that opens or is deleted, and then goes on from there,
 // because the snapshots under one root key have neighbouring serials. A pass over a large shard
 // takes hours, so each step also tries a random place, which soon finds the loss of a root key that was in use for long.
-func (s *Shard) scanKeys(ctx context.Context) (time.Duration, error) {
-	scan := &s.keyScan
+func (s SnapshotKeys) scanKeys(ctx context.Context) (time.Duration, error) {
+	scan := s.keyScan
 	view := s.Arbiter.Committed()
 	random := inspect.RandomSerial(view.View, schema.Table(schema.TableSnapshot), view.State(), rand.Uint64N)
 	suspect := scan.suspect.Load()
@@ -78,10 +78,10 @@ func (s *Shard) scanKeys(ctx context.Context) (time.Duration, error) {
 }
 
 // noteUndecryptable has the scan look at a snapshot next, unless it has a suspect already.
-func (s *Shard) noteUndecryptable(serial uint64) { s.keyScan.suspect.CompareAndSwap(0, serial) }
+func (s SnapshotKeys) noteUndecryptable(serial uint64) { s.keyScan.suspect.CompareAndSwap(0, serial) }
 
 // KeyProblems returns what status should say about snapshots that cannot be decrypted.
-func (s *Shard) KeyProblems() []*api.Problem {
+func (s SnapshotKeys) KeyProblems() []*api.Problem {
 	serial := s.keyScan.suspect.Load()
 	if serial == 0 {
 		return nil

@@ -48,7 +48,7 @@ func TestNoDecisionWritesManyLargeSnapshots(t *testing.T) {
 
 	must(s.Release(ctx, &api.ReleaseRequest{Hold: hold.Id}))
 	for _, id := range snapshots {
-		if found := must(s.LookUpAge(ctx, &api.LookUpAgeRequest{Id: id, FindPush: true})); found.ReleasedUnixMs == 0 {
+		if found := must(s.Jobs().LookUpAge(ctx, &api.LookUpAgeRequest{Id: id, FindPush: true})); found.ReleasedUnixMs == 0 {
 			t.Fatalf("the release has not dated %s", id)
 		}
 	}
@@ -56,7 +56,7 @@ func TestNoDecisionWritesManyLargeSnapshots(t *testing.T) {
 	last := must(s.Arbiter.Committed().Snapshot(must(ids.ParseSnapshot(snapshots[count-1]))))
 	s.commit(func(tx *catalog.Tx) { tx.State.Horizon = last.Expires + 1 })
 	due := &api.DeleteDueRequest{Snapshots: snapshots, NowUnixMs: math.MaxInt64, ToTrash: true}
-	if deleted := must(s.DeleteDue(ctx, due)).Deleted; deleted != count {
+	if deleted := must(s.Jobs().DeleteDue(ctx, due)).Deleted; deleted != count {
 		t.Errorf("%d of %d snapshots were deleted", deleted, count)
 	}
 	if s.Arbiter.Committed().ReleasedAt(last) != last.Released {

@@ -29,7 +29,7 @@ func (s *Shard) renewAdd(ctx context.Context, req *api.AddLayersRequest) (*api.A
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkNumber(ctx, add.Holder); err != nil {
+	if err := holdersOf(s).checkNumber(ctx, add.Holder); err != nil {
 		return nil, err
 	}
 	return s.renewUploads(ctx, req, add)
@@ -67,7 +67,7 @@ func (c *addCall) Prepare(ctx context.Context) (err error) {
 		add.ParentPublished = c.forwarded.ParentPublishedUnixMs
 		c.permit, c.denied = s.forwardedPermit(c.forwarded)
 	} else {
-		if err := s.checkNumber(ctx, add.Holder); err != nil {
+		if err := holdersOf(s).checkNumber(ctx, add.Holder); err != nil {
 			return err
 		}
 		if add.Parent.Serial != 0 && add.Parent.Shard == s.ID {
@@ -188,18 +188,18 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 	}
 	add.SameMachine = s.sameMachineAs(add.Holder, req.GetGrant())
 	var err error
-	add.Caller, err = s.callerOf(add.Holder.Number, req)
+	add.Caller, err = ticketsOf(s).callerOf(add.Holder.Number, req)
 	if err != nil {
 		return add, err
 	}
-	add.Key, err = s.offer(req.GetEncryptionKey())
+	add.Key, err = snapshotKeysOf(s).offer(req.GetEncryptionKey())
 	return add, err
 }
 
 func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added catalog.Added) (reply *api.AddLayersResponse, err error) {
 	reply = &api.AddLayersResponse{Hold: holdReply(added.Hold, req.Holder), Layers: s.layersReply(added.Layers)}
 	receipt := schema.Receipt{Hold: added.Hold, Added: uint8(len(added.Layers)), Namespace: cmp.Or(added.Layers[0].Payer.Namespace, defaultNamespace)}
-	if _, err := s.settle(reply.Hold, receipt, req); err != nil {
+	if _, err := ticketsOf(s).settle(reply.Hold, receipt, req); err != nil {
 		return nil, err
 	}
 	awaitLink(reply.Hold, added.Layers[0].Parent, added.EarlyLink)
@@ -230,5 +230,5 @@ func (s *Shard) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.Ge
 	if err != nil {
 		return nil, err
 	}
-	return &api.GetLayerResponse{Layer: s.layerReply(layer)}, nil
+	return &api.GetLayerResponse{Layer: layerReply(s.Store.Repository(), layer)}, nil
 }

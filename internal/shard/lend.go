@@ -63,8 +63,8 @@ func (c *lendCall) offerLease(tx *catalog.Tx, head ids.Layer) bool {
 	if !s.Lender.Offer(c.id.Serial) || !s.AllClears.Offer() || s.replacements.has(c.id) {
 		return false
 	}
-	_, isLost := s.findingIn(&tx.View, tx.State, head)
-	return !isLost && !s.reportedLost(&tx.View, head)
+	_, isLost := lossesOf(s).findingIn(&tx.View, tx.State, head)
+	return !isLost && !lossesOf(s).reportedLost(&tx.View, head)
 }
 
 func (c *lendCall) Reply(_ context.Context, decided error) (proto.Message, error) {
@@ -80,14 +80,14 @@ func (c *lendCall) Reply(_ context.Context, decided error) (proto.Message, error
 func (c *lendCall) End() {}
 
 // recallLeases is catalog.RecallLeases for some of the shard's snapshots, outside the arbiter's order. It returns the longest wait.
-func (s *Shard) recallLeases(snapshots []ids.Snapshot) (left time.Duration) {
-	if s.Lender == nil {
+func (s Successors) recallLeases(snapshots []ids.Snapshot) (left time.Duration) {
+	if s.lender == nil {
 		return 0
 	}
 	view := s.Arbiter.Committed()
 	state := view.State()
 	for _, id := range snapshots {
-		left = max(left, catalog.RecallLeases(view.View, &state, s.Lender, id))
+		left = max(left, catalog.RecallLeases(view.View, &state, s.lender, id))
 	}
 	return left
 }

@@ -146,7 +146,7 @@ func (ls Links) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 		return nil, f.err
 	}
 	asked := catalog.LinkRequest{
-		LinkPin: pin, Caller: ls.s.caller(!req.MayBeEarly, req.HasTicket),
+		LinkPin: pin, Caller: ticketsOf(ls.s).caller(!req.MayBeEarly, req.HasTicket),
 		ForChild: req.ForChild, Dying: req.Dying, EarlyHold: req.EarlyHold,
 	}
 	hold, err := decide(ctx, ls.s, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.AnswerLink(asked) }))
@@ -157,7 +157,7 @@ func (ls Links) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
-	reply.Hold.Settlement = ls.s.settlement(hold.Stamp)
+	reply.Hold.Settlement = ticketsOf(ls.s).settlement(hold.Stamp)
 	if hold.Released {
 		return reply, nil
 	}

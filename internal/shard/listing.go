@@ -44,7 +44,7 @@ func shorten(page *api.ListSnapshotsResponse) {
 // A pageFinder returns a page of snapshots, and the token of the next.
 type pageFinder func(*schema.View, names.Query) (page []schema.Snapshot, token string)
 
-func (s *Shard) findPage(v *schema.View, query names.Query) (page []schema.Snapshot, token string) {
+func (s Listings) findPage(v *schema.View, query names.Query) (page []schema.Snapshot, token string) {
 	page, next := names.FindSnapshots(v, query)
 	if next == 0 {
 		return page, ""
@@ -54,7 +54,7 @@ func (s *Shard) findPage(v *schema.View, query names.Query) (page []schema.Snaps
 
 // ListShardSnapshots lists a namespace's snapshots on this shard. A page is
 // too many reads for a decision, so it is read after an empty commit.
-func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+func (s Listings) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	f := newForm("list")
 	req := shardReq.Request
 	query := names.Query{
@@ -73,11 +73,11 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 	if f.err != nil {
 		return nil, f.err
 	}
-	s.replacements.beforeShowing(ids.Snapshot{}, query.Namespace, s.Admission.readersWait)
+	s.replacements.beforeShowing(ids.Snapshot{}, query.Namespace, s.admission.readersWait)
 	read := func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
 		var page *api.ListSnapshotsResponse
 		var readErr error
-		waitErr := s.Admission.listInTurn(ctx, shardReq.Share, func() { page, readErr = s.snapshotsReply(view, find, query, shardReq) })
+		waitErr := s.admission.listInTurn(ctx, shardReq.Share, func() { page, readErr = s.snapshotsReply(view, find, query, shardReq) })
 		return page, cmp.Or(waitErr, readErr)
 	}
 	var grace catalog.Grace // Only a decision knows it.
@@ -91,10 +91,10 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 	return page, nil
 }
 
-func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query names.Query, shardReq *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+func (s Listings) snapshotsReply(view catalog.Committed, find pageFinder, query names.Query, shardReq *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	req := shardReq.Request
 	if req.GetTrashed() {
-		return s.Deletions().trashReply(view, query, req.Sizes)
+		return s.deletions.trashReply(view, query, req.Sizes)
 	}
 	snapshots, token := find(view.View, query)
 	reply := &api.ListSnapshotsResponse{NextPageToken: token}
@@ -111,13 +111,13 @@ func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query na
 	sizing := s.Arbiter.Committed() // It has its own error, since a chain may go while it is read.
 	for _, snapshot := range snapshots {
 		// A caller that keeps the newest of a listing must not count one that cannot be restored.
-		_, missing := s.findingIn(view.View, &state, snapshot.Head)
+		_, missing := s.losses.findingIn(view.View, &state, snapshot.Head)
 		isUnusable := !view.Whole(&state, snapshot.Head) || missing && req.GetOnlyIfIntact()
 		if isUnusable && !req.GetWithMissing() {
 			continue
 		}
 		if req.GetOnlyIfIntact() {
-			if err := s.checkUnwraps(snapshot); err != nil {
+			if err := s.snapshotKeys.checkUnwraps(snapshot); err != nil {
 				return nil, err
 			}
 		}
@@ -167,7 +167,7 @@ func leaveOutCheckpoints(snapshots []schema.Snapshot, reply *api.ListSnapshotsRe
 
 // checkIntact fails if a layer of this shard may be lost although its snapshots are listed.
 // Those may be on any shard, so it does not matter whether this one lists any.
-func (s *Shard) checkIntact(state schema.State) error {
+func (s Listings) checkIntact(state schema.State) error {
 	if state.Losses.Alarms > 0 {
 		return api.Errorf(api.LayerCondemned, "shard %d has missing or damaged layers, so the newest snapshots may not be restorable; run tidemark fsck", s.ID)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // CompareLoads records some shards' loads, and returns the loads of all shards. It runs on shard 0.
-func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
+func (s Loads) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
 	var reported []*api.ShardLoad
 	if !req.OnlyAsks {
 		reported = append(reported, req)
@@ -43,10 +43,10 @@ func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.Comp
 }
 
 // compareLoadsWhileAwake returns a step that leaves the exchange to the node while the shard sleeps. The two overlap by one turn.
-func (s *Shard) compareLoadsWhileAwake() func(context.Context) (time.Duration, error) {
+func (s Loads) compareLoadsWhileAwake() func(context.Context) (time.Duration, error) {
 	var reportedAsleep bool
 	return func(ctx context.Context) (time.Duration, error) {
-		asleep := s.Rest.Resting()
+		asleep := s.rest.Resting()
 		if asleep && reportedAsleep {
 			return task.Idle(ctx, time.Millisecond), nil
 		}
@@ -56,13 +56,13 @@ func (s *Shard) compareLoadsWhileAwake() func(context.Context) (time.Duration, e
 }
 
 // takesForwards reports whether other shards may send their new layers here. A stalled shard commits little, so its backlog would attract them.
-func (s *Shard) takesForwards() bool {
-	healthy := s.Healthy == nil || s.Healthy()
+func (s Loads) takesForwards() bool {
+	healthy := s.healthy == nil || s.healthy()
 	return healthy && !s.Owner.Stalled()
 }
 
 // IdleLoad returns the load of a shard that sleeps.
-func (s *Shard) IdleLoad() *api.ShardLoad {
+func (s Loads) IdleLoad() *api.ShardLoad {
 	if !s.takesForwards() {
 		return loadMessage(policy.Unwell(s.ID))
 	}
@@ -71,7 +71,7 @@ func (s *Shard) IdleLoad() *api.ShardLoad {
 
 // compareLoads exchanges loads with shard 0. That tells this shard where it may forward to: which
 // shards have joined after it, and how busy each is.
-func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
+func (s Loads) compareLoads(ctx context.Context) (time.Duration, error) {
 	type report struct {
 		load    schema.ShardLoad
 		waiting bool

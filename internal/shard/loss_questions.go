@@ -103,7 +103,7 @@ func lostAmong(ctx context.Context, peers api.PeerServiceClient, questions []los
 }
 
 // foreignParts returns nothing for a chain that is gone, since the decision answers for that.
-func (s *Shard) foreignParts(head ids.Layer) []foreignPart {
+func (s Losses) foreignParts(head ids.Layer) []foreignPart {
 	view := s.Arbiter.Committed()
 	if view.State().Shards < 2 {
 		return nil
@@ -116,10 +116,10 @@ func (s *Shard) foreignParts(head ids.Layer) []foreignPart {
 }
 
 // foreignPartsOf leaves out the shards that need not be asked, because their all-clears are in force.
-func (s *Shard) foreignPartsOf(chain []schema.Entry) (parts []foreignPart) {
+func (s Losses) foreignPartsOf(chain []schema.Entry) (parts []foreignPart) {
 	var foreign []schema.Entry
 	for i := range chain {
-		if on := chain[i].ID.Shard; on != s.ID && !s.Batches.hasAllClear(on) {
+		if on := chain[i].ID.Shard; on != s.ID && !s.batches.hasAllClear(on) {
 			foreign = append(foreign, chain[i])
 		}
 	}
@@ -135,9 +135,9 @@ func (s *Shard) foreignPartsOf(chain []schema.Entry) (parts []foreignPart) {
 }
 
 // askAboutLosses reports whether a part of a chain that is on other shards may be lost, since their reports take a while.
-func (s *Shard) askAboutLosses(ctx context.Context, head ids.Layer) (lost bool) {
+func (s Losses) askAboutLosses(ctx context.Context, head ids.Layer) (lost bool) {
 	parts := s.foreignParts(head)
-	if s.Batches == nil {
+	if s.batches == nil {
 		return s.askAboutLossesInTurn(ctx, parts)
 	}
 	answers := make(chan bool, len(parts))
@@ -158,8 +158,8 @@ func (s *Shard) askAboutLosses(ctx context.Context, head ids.Layer) (lost bool) 
 }
 
 // startAskingAboutLosses is askAboutLosses for one part, without the wait. Answered must not block.
-func (s *Shard) startAskingAboutLosses(part foreignPart, answered func(b *batch.Batch, lost bool)) {
-	s.Batches.askAboutLosses(lossQuestion{part, func(b *batch.Batch, lost bool, err error) {
+func (s Losses) startAskingAboutLosses(part foreignPart, answered func(b *batch.Batch, lost bool)) {
+	s.batches.askAboutLosses(lossQuestion{part, func(b *batch.Batch, lost bool, err error) {
 		if err == nil {
 			answered(b, lost)
 			return
@@ -173,7 +173,7 @@ func (s *Shard) startAskingAboutLosses(part foreignPart, answered func(b *batch.
 }
 
 // askAboutLossesInTurn starts no goroutine, so that the simulation can run it.
-func (s *Shard) askAboutLossesInTurn(ctx context.Context, parts []foreignPart) (lost bool) {
+func (s Losses) askAboutLossesInTurn(ctx context.Context, parts []foreignPart) (lost bool) {
 	var unanswered []schema.Entry
 	for _, part := range parts {
 		askTogether(ctx, s.Peers, lossPatience, []lossQuestion{{part, func(_ *batch.Batch, said bool, err error) {

@@ -26,7 +26,7 @@ const (
 )
 
 // lostElsewhere reports whether a chain has a layer that another shard has lost. It reads the chain only if any has.
-func (s *Shard) lostElsewhere(view *schema.View, head ids.Layer) bool {
+func (s Losses) lostElsewhere(view *schema.View, head ids.Layer) bool {
 	if !s.hasForeignLosses.Load() {
 		return false
 	}
@@ -36,19 +36,19 @@ func (s *Shard) lostElsewhere(view *schema.View, head ids.Layer) bool {
 }
 
 // findingIn is View.FindingIn, for the parts of a chain that are on other shards too.
-func (s *Shard) findingIn(view *schema.View, state *schema.State, head ids.Layer) (_ schema.Finding, found bool) {
+func (s Losses) findingIn(view *schema.View, state *schema.State, head ids.Layer) (_ schema.Finding, found bool) {
 	finding, found := view.FindingIn(state, head)
 	return finding, found || s.lostElsewhere(view, head)
 }
 
 // noteForeignLosses brings hasForeignLosses up to date. It runs in a decision, so that an old value never replaces a new one.
-func (s *Shard) noteForeignLosses(tx *catalog.Tx) {
+func (s Losses) noteForeignLosses(tx *catalog.Tx) {
 	some := tx.Count(schema.Table(schema.TableForeignLoss), 1) > 0
 	s.hasForeignLosses.Store(some || tx.Err() != nil)
 }
 
 // changeForeignLosses commits a change to the row of each of some layers.
-func (s *Shard) changeForeignLosses(ctx context.Context, layers []ids.Layer, change func(*catalog.Tx, ids.Layer)) error {
+func (s Losses) changeForeignLosses(ctx context.Context, layers []ids.Layer, change func(*catalog.Tx, ids.Layer)) error {
 	for batch := range slices.Chunk(layers, maxPage) {
 		_, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (struct{}, error) {
 			if err := tx.State.Serving(); err != nil {
@@ -83,7 +83,7 @@ func formatLayers(layers []ids.Layer) (texts []string) {
 }
 
 // ReportLosses records that some layers of another shard are missing.
-func (s *Shard) ReportLosses(ctx context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {
+func (s Losses) ReportLosses(ctx context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {
 	lost, err := parseLayers(req.Layers)
 	if err != nil {
 		return nil, err
@@ -95,12 +95,12 @@ func (s *Shard) ReportLosses(ctx context.Context, req *api.ReportLossesRequest) 
 }
 
 // ConfirmLosses returns those of some layers of this shard that are still missing, have been dropped, or await a verdict.
-func (s *Shard) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
+func (s Losses) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
 	asked, err := parseLayers(req.Layers)
 	if err != nil {
 		return nil, err
 	}
-	mayBeClear := s.AllClears.Offer() && !s.hasSuspects()
+	mayBeClear := s.allClears.Offer() && !s.hasSuspects()
 	// This comes before the read, which then sees the finding of a suspect that has just had its verdict.
 	var suspected []ids.Layer
 	for _, id := range asked {
@@ -124,7 +124,7 @@ func (s *Shard) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest
 }
 
 // LossReports returns the task that tells the other shards of this one's missing layers, and asks them about theirs.
-func (s *Shard) LossReports() task.Task {
+func (s Losses) LossReports() task.Task {
 	step := func(ctx context.Context) (time.Duration, error) {
 		view := s.Arbiter.Committed()
 		if own := view.State().Losses; own.Missing+own.Alarms == 0 && !s.hasForeignLosses.Load() {
@@ -138,7 +138,7 @@ func (s *Shard) LossReports() task.Task {
 }
 
 // TellLosses tells every other shard of this one's missing layers. It goes on after a shard that does not answer.
-func (s *Shard) TellLosses(ctx context.Context) (failure error) {
+func (s Losses) TellLosses(ctx context.Context) (failure error) {
 	view := s.Arbiter.Committed()
 	state := view.State()
 	if state.Losses.Missing+state.Losses.Alarms == 0 || state.Serving() != nil {
@@ -158,7 +158,7 @@ func (s *Shard) TellLosses(ctx context.Context) (failure error) {
 }
 
 // forgetEndedLosses asks the shards that have reported losses whether those have ended.
-func (s *Shard) forgetEndedLosses(ctx context.Context) (failure error) {
+func (s Losses) forgetEndedLosses(ctx context.Context) (failure error) {
 	if !s.hasForeignLosses.Load() {
 		return nil
 	}

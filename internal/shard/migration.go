@@ -15,7 +15,7 @@ import (
 const migrationPageBeforeServing, migrationPageWhileServing = 4096, 128
 
 // MigrateBeforeServing takes those steps of the migration without which the shard would misread its rows.
-func (s *Shard) MigrateBeforeServing(ctx context.Context) error {
+func (s Migrations) MigrateBeforeServing(ctx context.Context) error {
 	for {
 		mayServe, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
 			if migrate.MayServe(*tx.State) {
@@ -34,8 +34,8 @@ func (s *Shard) MigrateBeforeServing(ctx context.Context) error {
 }
 
 // Migration returns the task that takes the remaining steps.
-func (s *Shard) Migration() task.Task {
-	links := &linkCheck{Shard: s}
+func (s Migrations) Migration() task.Task {
+	links := &linkCheck{core: s.core}
 	return task.Task{Name: "migrate rows", Step: func(ctx context.Context) (time.Duration, error) {
 		view := s.Arbiter.Committed()
 		if !view.State().Migrating() {

@@ -14,7 +14,7 @@ import (
 
 // A linkCheck is the migration's pass over the holds of other shards' links. See migrate/links.go.
 type linkCheck struct {
-	*Shard
+	core
 	after     uint64 // the serial of the last hold that it has looked at
 	unsettled bool   // some hold needs another pass
 }
@@ -55,11 +55,11 @@ func (c *linkCheck) settle(ctx context.Context, hold schema.Hold) (settled bool,
 			return false, err
 		}
 	}
-	return decideInBackground(ctx, c.Shard, func(tx *catalog.Tx) (bool, error) { return migrate.EndLeftoverHold(tx, hold, present), nil })
+	return decideInBackground(ctx, c.core, func(tx *catalog.Tx) (bool, error) { return migrate.EndLeftoverHold(tx, hold, present), nil })
 }
 
 // FindLink says what has become of one of this shard's links. The answer can end a hold, so like any it waits for the bucket (I15).
-func (s *Shard) FindLink(ctx context.Context, req *api.FindLinkRequest) (*api.FindLinkResponse, error) {
+func (s Migrations) FindLink(ctx context.Context, req *api.FindLinkRequest) (*api.FindLinkResponse, error) {
 	parent, err := ids.ParseLayer(req.Parent)
 	if err != nil {
 		return nil, api.Errorf(api.InvalidArgument, "parent: %v", err)

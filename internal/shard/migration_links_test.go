@@ -11,7 +11,7 @@ import (
 )
 
 func (p *pair) FindLink(ctx context.Context, req *api.FindLinkRequest) (*api.FindLinkResponse, error) {
-	return p.shards[req.Shard].FindLink(ctx, req)
+	return p.shards[req.Shard].Jobs().FindLink(ctx, req)
 }
 
 func TestAMigrationEndsOnlyTheHoldsThatAnEarlierRecoveryHasLeftOver(t *testing.T) {
@@ -27,7 +27,7 @@ func TestAMigrationEndsOnlyTheHoldsThatAnEarlierRecoveryHasLeftOver(t *testing.T
 		tx.State.Migration = schema.Migration{From: 10, HasBases: true, Cleared: true}
 	})
 	migrate := func() []schema.Hold {
-		migration := p.shards[0].Migration()
+		migration := p.shards[0].Jobs().Migration()
 		for range 100 {
 			must(migration.Step(t.Context()))
 		}
@@ -60,7 +60,7 @@ func TestAPausedShardsLinkDelaysNoOtherStepOfAMigration(t *testing.T) {
 	})
 	p.do(1, func(tx *catalog.Tx) { tx.NoteStop(schema.PausedBySalvage) })
 
-	migration := p.shards[0].Migration()
+	migration := p.shards[0].Jobs().Migration()
 	for range 100 {
 		must(migration.Step(t.Context()))
 	}

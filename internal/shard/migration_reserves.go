@@ -26,7 +26,7 @@ type UpgradedBucket interface {
 
 // FinishUpgrade returns the task that waits until every shard has a base. It then removes what earlier formats kept
 // for the sake of their backups: the reserves, and the lists of deletions. See migrate/reserves.go.
-func (s *Shard) FinishUpgrade(bucket UpgradedBucket, log *slog.Logger) task.Task {
+func (s Migrations) FinishUpgrade(bucket UpgradedBucket, log *slog.Logger) task.Task {
 	return task.Task{Name: "finish the upgrade", Step: func(ctx context.Context) (time.Duration, error) {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
@@ -64,7 +64,7 @@ func (s *Shard) FinishUpgrade(bucket UpgradedBucket, log *slog.Logger) task.Task
 }
 
 // endReserves returns the snapshots that it has put in the trash.
-func (s *Shard) endReserves(ctx context.Context, page []schema.Reserve) ([]ids.Snapshot, error) {
+func (s Migrations) endReserves(ctx context.Context, page []schema.Reserve) ([]ids.Snapshot, error) {
 	var successors []ids.Snapshot
 	for _, r := range page {
 		successors = append(successors, r.Successors()...)

@@ -16,7 +16,7 @@ import (
 type confirming struct{ alone }
 
 func (c confirming) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
-	return c.s.ConfirmSuccessors(ctx, req)
+	return c.s.Jobs().ConfirmSuccessors(ctx, req)
 }
 
 // publishRoot uses the tokens with this number and the next.
@@ -57,10 +57,10 @@ func (b *upgradedBucket) RemoveDeleteLists(context.Context, ids.Shard) error {
 
 // migrate takes the migration as far as it goes, and then condemns what has been proposed.
 func (s earlyShard) migrate(bucket *upgradedBucket) {
-	ending := s.FinishUpgrade(bucket, slog.New(slog.DiscardHandler))
+	ending := s.Jobs().FinishUpgrade(bucket, slog.New(slog.DiscardHandler))
 	for range 50 {
 		must(ending.Step(s.t.Context()))
-		must(s.Migration().Step(s.t.Context()))
+		must(s.Jobs().Migration().Step(s.t.Context()))
 	}
 	s.condemn()
 }

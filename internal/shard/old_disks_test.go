@@ -14,7 +14,7 @@ import (
 )
 
 func (p *pair) resumeAfterUncleanStop() (*api.ResumeCollectorResponse, error) {
-	return p.shards[0].ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{UncleanStop: true, PauseVersion: p.state(0).Pauses.Version})
+	return p.shards[0].Jobs().ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{UncleanStop: true, PauseVersion: p.state(0).Pauses.Version})
 }
 
 func TestAnUncleanStopThatLostNothingDropsNothingAndStopsNoGrant(t *testing.T) {
@@ -87,9 +87,9 @@ func TestResumingAfterAnUncleanStopEndsNoOtherPause(t *testing.T) {
 func TestAScriptThatEndsItsOwnPauseLeavesThatOfAnUncleanStop(t *testing.T) {
 	p := newPair(t)
 	p.parent() // a grant to a caller with no ticket
-	must(p.shards[0].PauseCollector(t.Context(), &api.PauseCollectorRequest{}))
+	must(p.shards[0].Jobs().PauseCollector(t.Context(), &api.PauseCollectorRequest{}))
 	p.oldDisks(0)()
-	_, err := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{PauseVersion: p.state(0).Pauses.Version})
+	_, err := p.shards[0].Jobs().ResumeCollector(t.Context(), &api.ResumeCollectorRequest{PauseVersion: p.state(0).Pauses.Version})
 	if err == nil || !p.state(0).Doubt.NeedsOperator {
 		t.Errorf("resuming gave %v", err)
 	}
@@ -147,7 +147,7 @@ func TestNoMachineIsPoweredOffWhoseLaterBootWasForgotten(t *testing.T) {
 	hear(earlier)
 	hear(other)
 	start := p.remember(0)
-	later := must(ids.ParseHolder(must(p.shards[0].RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h", BootId: "later"})).Holder))
+	later := must(ids.ParseHolder(must(p.shards[0].Jobs().RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h", BootId: "later"})).Holder))
 	start()
 	must(p.resumeAfterUncleanStop())
 	hear(later)
@@ -196,7 +196,7 @@ func TestOldDisksThatLackAnAcknowledgedDecisionStop(t *testing.T) {
 		"a seal":                        func(p *pair, f fixture) { must(p.shards[0].Seal(t.Context(), &api.SealRequest{Layer: f.open})) },
 		"a name":                        func(p *pair, f fixture) { p.name(f.snapshot) },
 		"a later boot": func(p *pair, _ fixture) {
-			must(p.shards[0].RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h", BootId: "later"}))
+			must(p.shards[0].Jobs().RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h", BootId: "later"}))
 		},
 	} {
 		for earlierStops := range 2 {
@@ -234,7 +234,7 @@ func TestOldDisksOfAReplicatedShardForgetNoHold(t *testing.T) {
 	p := newPair(t)
 	ctx := t.Context()
 	parent := p.parent()
-	ticket := must(p.shards[0].TakeTicket(ctx, &api.TakeTicketRequest{Token: p.token(), Holder: p.holder})).Ticket
+	ticket := must(p.shards[0].Jobs().TakeTicket(ctx, &api.TakeTicketRequest{Token: p.token(), Holder: p.holder})).Ticket
 	start := p.oldDisks(0)
 	hold := must(p.shards[0].Pin(ctx, &api.PinRequest{Token: p.token(), Holder: p.holder, Ticket: ticket, Target: &api.PinRequest_Layer{Layer: parent}})).Hold
 	start()
@@ -247,9 +247,9 @@ func TestOldDisksOfAReplicatedShardForgetNoHold(t *testing.T) {
 	}
 
 	answer := &api.AnswerRollCallRequest{Holder: p.holder, Ticket: ticket}
-	answer.Answers = must(p.shards[0].AnswerRollCall(ctx, answer)).RollCall
+	answer.Answers = must(p.shards[0].Jobs().AnswerRollCall(ctx, answer)).RollCall
 	must(p.shards[0].GetHold(ctx, &api.GetHoldRequest{Hold: hold.Id, Receipt: hold.Settlement.Receipt, Ticket: ticket, Durable: true}))
-	must(p.shards[0].AnswerRollCall(ctx, answer))
+	must(p.shards[0].Jobs().AnswerRollCall(ctx, answer))
 	doomed := p.collect()
 	listed := must(p.shards[0].ListShardHolds(ctx, &api.ListShardHoldsRequest{Request: &api.ListHoldsRequest{Holder: p.holder}})).Holds
 	if len(listed) != 1 || listed[0].Id != hold.Id {

@@ -119,12 +119,12 @@ func (c slowClock) Wall() time.Time { return c.pair.Wall().Add(-c.by) }
 
 func (p *pair) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	id, _ := ids.ShardOf(req.Id)
-	reply, err := p.shards[id].LookUpAge(ctx, req)
+	reply, err := p.shards[id].Jobs().LookUpAge(ctx, req)
 	return reply, shard.Explain(err)
 }
 
 func (p *pair) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
-	return p.shards[req.Shard].ConfirmLosses(ctx, req)
+	return p.shards[req.Shard].Jobs().ConfirmLosses(ctx, req)
 }
 
 func (p *pair) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
@@ -144,27 +144,27 @@ func (p *pair) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentR
 }
 
 func (p *pair) CountShards(ctx context.Context, req *api.CountShardsRequest) (*api.CountShardsResponse, error) {
-	return p.shards[0].CountShards(ctx, req)
+	return p.shards[0].Jobs().CountShards(ctx, req)
 }
 
 func (p *pair) ReportDoubt(ctx context.Context, req *api.ReportDoubtRequest) (*api.ReportDoubtResponse, error) {
-	return p.shards[0].ReportDoubt(ctx, req)
+	return p.shards[0].Jobs().ReportDoubt(ctx, req)
 }
 
 func (p *pair) RecallHolder(ctx context.Context, req *api.RecallHolderRequest) (*api.RecallHolderResponse, error) {
-	return p.shards[0].RecallHolder(ctx, req)
+	return p.shards[0].Jobs().RecallHolder(ctx, req)
 }
 
 func (p *pair) VoidLinks(ctx context.Context, req *api.VoidLinksRequest) (*api.VoidLinksResponse, error) {
-	return p.shards[req.Shard].VoidLinks(ctx, req)
+	return p.shards[req.Shard].Jobs().VoidLinks(ctx, req)
 }
 
 func (p *pair) CountLosses(ctx context.Context, req *api.CountLossesRequest) (*api.CountLossesResponse, error) {
-	return p.shards[req.Shard].CountLosses(ctx, req)
+	return p.shards[req.Shard].Jobs().CountLosses(ctx, req)
 }
 
 func (p *pair) DropDependents(ctx context.Context, req *api.DropDependentsRequest) (*api.DropDependentsResponse, error) {
-	return p.shards[req.Shard].DropDependents(ctx, req)
+	return p.shards[req.Shard].Jobs().DropDependents(ctx, req)
 }
 
 func newPair(t *testing.T) *pair {
@@ -269,14 +269,14 @@ func (p *pair) run(tasks []task.Task, name string) {
 func (p *pair) resume() {
 	for _, s := range p.shards {
 		version := s.Arbiter.Committed().State().Pauses.Version
-		must(s.ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{UncleanStop: true, PauseVersion: version}))
-		must(s.ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{Alarm: true, PauseVersion: version}))
+		must(s.Jobs().ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{UncleanStop: true, PauseVersion: version}))
+		must(s.Jobs().ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{Alarm: true, PauseVersion: version}))
 	}
 }
 
 func (p *pair) register(host string) string {
 	p.run(p.shards[0].Owner.Tasks(), "claim")
-	return must(p.shards[0].RegisterHost(p.t.Context(), &api.RegisterHostRequest{Host: host, BootId: "b"})).Holder
+	return must(p.shards[0].Jobs().RegisterHost(p.t.Context(), &api.RegisterHostRequest{Host: host, BootId: "b"})).Holder
 }
 
 func (p *pair) token() string {
@@ -324,11 +324,11 @@ func (p *pair) name(snapshot string) {
 func (p *pair) collect() int {
 	for range 2 { // The first ends any doubt, and the second tidies up.
 		for _, s := range p.shards {
-			p.run(s.DoubtTasks(10), "")
-			p.run([]task.Task{s.Dropping(2, slog.New(slog.DiscardHandler))}, "")
+			p.run(s.Jobs().DoubtTasks(10), "")
+			p.run([]task.Task{s.Jobs().Dropping(2, slog.New(slog.DiscardHandler))}, "")
 		}
 	}
-	p.run(p.shards[0].DoubtTasks(10), "")
+	p.run(p.shards[0].Jobs().DoubtTasks(10), "")
 	view := p.shards[0].Arbiter.Committed()
 	leaves := view.Mark(0, 1000).Leaves
 	p.do(0, func(tx *catalog.Tx) { tx.Propose(leaves) })

@@ -45,7 +45,7 @@ func BenchmarkEarlyGrants(b *testing.B) {
 		return ids.TokenAt(1<<41, 0, tokens).String()
 	}
 	specs := []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}}
-	holder := must(s.RegisterHost(ctx, &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
+	holder := must(s.Jobs().RegisterHost(ctx, &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
 	head := must(s.AddLayers(ctx, &api.AddLayersRequest{Token: token(), Holder: holder, Layers: specs})).Hold.Layer
 	snapshot := must(s.Publish(ctx, &api.PublishRequest{Token: token(), Holder: holder, Head: head})).Snapshot.Id
 	s.Owner = ownership.New(ownership.Options{Arbiter: order, Store: noBucket{}, Clock: &stopped{}, WaitsForStore: func() bool { return false }})

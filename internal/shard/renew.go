@@ -39,17 +39,17 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 	}
 	chain := sealedLayers(entries)
 	reply := &api.GetHoldResponse{Hold: holdReply(hold, ""), Chain: s.layersReply(chain)}
-	receipt, err := s.settle(reply.Hold, schema.Receipt{Hold: hold}, req)
+	receipt, err := ticketsOf(s).settle(reply.Hold, schema.Receipt{Hold: hold}, req)
 	if err != nil {
 		return nil, err
 	}
 	reply.Renewal = s.renewal(id, req.Caller, entries, receipt)
-	reply.EncryptionKey, err = s.reveal(hold)
+	reply.EncryptionKey, err = snapshotKeysOf(s).reveal(hold)
 	if err != nil {
 		return nil, err
 	}
 	state := view.State()
-	_, reply.Missing = s.findingIn(view.View, &state, hold.Layer)
+	_, reply.Missing = lossesOf(s).findingIn(view.View, &state, hold.Layer)
 	reply.Recovering = state.Drop.UnderWay
 	if req.CountShared {
 		reply.SharedLayers = int32(inspect.SharedLayers(view.View, entries))
@@ -62,11 +62,11 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 
 // showHold reads a hold, after restoring it if the request has its receipt.
 func (s *Shard) showHold(ctx context.Context, id ids.Hold, layer ids.Layer, req *api.GetHoldRequest) (schema.Hold, error) {
-	caller, err := s.callerOf(id.Holder, req)
+	caller, err := ticketsOf(s).callerOf(id.Holder, req)
 	if err != nil {
 		return schema.Hold{}, err
 	}
-	receipt, err := s.openReceipt(id, req.Receipt)
+	receipt, err := ticketsOf(s).openReceipt(id, req.Receipt)
 	if err != nil {
 		return schema.Hold{}, err
 	}
@@ -152,7 +152,7 @@ func (s *Shard) renewUploads(ctx context.Context, req *api.AddLayersRequest, add
 	if f.err != nil {
 		return nil, f.err
 	}
-	receipt, err := s.openReceipt(id, req.Receipt)
+	receipt, err := ticketsOf(s).openReceipt(id, req.Receipt)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func deepChain(t testing.TB, depth int) (*Shard, *api.AddLayersRequest, *api.Hol
 	}))
 	s.Store = signingStore{layers: store.NewLayers("repository", buckets)}
 	s.Proofs = proof.NewSigner("secret", "repository", time.Now)
-	holder := must(s.RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
+	holder := must(s.Jobs().RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
 	add := &api.AddLayersRequest{Token: ids.TokenAt(1<<41, 1, 1).String(), Holder: holder}
 	for range depth {
 		add.Layers = append(add.Layers, &api.LayerSpec{Kind: "disk", Size: 1 << 20, Sha256: strings.Repeat("0", 64)})

@@ -40,9 +40,9 @@ type confirmation struct {
 }
 
 // confirm takes steps 2 and 3. The caller must finish the attempt.
-func (s *Shard) confirm(ctx context.Context, namespace string, doomed, successors []ids.Snapshot) confirmation {
-	if left := s.recallLeases(doomed); left > 0 && s.Sleep != nil {
-		s.Sleep(ctx, left)
+func (s Successors) confirm(ctx context.Context, namespace string, doomed, successors []ids.Snapshot) confirmation {
+	if left := s.recallLeases(doomed); left > 0 && s.sleep != nil {
+		s.sleep(ctx, left)
 	}
 	c := confirmation{attempt: s.replacements.begin(namespace, doomed), found: map[string]*api.Snapshot{}}
 	if s.recallLeases(doomed) > 0 { // A pin under a lease would show the snapshot without ending the attempt.
@@ -115,7 +115,7 @@ type deletion struct {
 func (d *deletion) hasSuccessors() bool { return d.replacement.Serial != 0 || len(d.kept) > 0 }
 
 // prepareDeletion takes steps 1 to 3. The check fails once done has been called.
-func (s *Shard) prepareDeletion(ctx context.Context, d *deletion) (check func(*catalog.Tx) error, done func()) {
+func (s Successors) prepareDeletion(ctx context.Context, d *deletion) (check func(*catalog.Tx) error, done func()) {
 	if !d.hasSuccessors() && !d.pruning {
 		return func(*catalog.Tx) error { return nil }, func() {}
 	}
@@ -138,7 +138,7 @@ func (s *Shard) prepareDeletion(ctx context.Context, d *deletion) (check func(*c
 	}, done
 }
 
-func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletionCheck, done func()) {
+func (s Successors) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletionCheck, done func()) {
 	answer := func(err error) (deletionCheck, func()) {
 		return func(schema.Snapshot, catalog.Lifespan) error { return err }, func() {}
 	}
@@ -159,7 +159,7 @@ func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletion
 		d.laterIsRead = err == nil
 		return answer(err)
 	}
-	turn, err := s.Admission.replacing.Enter(ctx, "all callers", 1)
+	turn, err := s.admission.replacing.Enter(ctx, "all callers", 1)
 	if err != nil {
 		return answer(err)
 	}
@@ -191,7 +191,7 @@ func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletion
 }
 
 // askAboutCopy is step 1 for a squash.
-func (s *Shard) askAboutCopy(ctx context.Context, id, replacement ids.Snapshot, namespace string) (*api.Snapshot, error) {
+func (s Successors) askAboutCopy(ctx context.Context, id, replacement ids.Snapshot, namespace string) (*api.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*verifyTimeout)
 	defer cancel()
 	found, err := s.Peers.CheckCopy(ctx, &api.CheckCopyRequest{Snapshot: replacement.String(), Namespace: namespace})

@@ -12,12 +12,12 @@ import (
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
-func (s *Shard) layerReply(l schema.Layer) *api.Layer {
+func layerReply(repository ids.Repository, l schema.Layer) *api.Layer {
 	reply := &api.Layer{
 		Id:    l.ID.String(),
 		Spec:  specReply(l.Spec),
 		State: api.LayerState(l.State),
-		Key:   s.Store.Repository().Key(l.ID),
+		Key:   repository.Key(l.ID),
 	}
 	if l.Parent.Serial != 0 {
 		reply.Parent = l.Parent.String()
@@ -41,7 +41,7 @@ func (f *form) storedSpec(reply *api.LayerSpec) schema.Spec {
 func (s *Shard) layersReply(layers []schema.Layer) []*api.Layer {
 	replies := make([]*api.Layer, len(layers))
 	for i, l := range layers {
-		replies[i] = s.layerReply(l)
+		replies[i] = layerReply(s.Store.Repository(), l)
 	}
 	return replies
 }

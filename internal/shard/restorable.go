@@ -35,7 +35,7 @@ type successor struct {
 }
 
 // lookUpSuccessors asks the catalog alone whether some snapshots can be restored.
-func (s *Shard) lookUpSuccessors(ctx context.Context, snapshots []ids.Snapshot) ([]successor, error) {
+func (s Successors) lookUpSuccessors(ctx context.Context, snapshots []ids.Snapshot) ([]successor, error) {
 	found, err := look(ctx, s, func(view catalog.Committed) (*[]successor, error) {
 		state := view.State()
 		found := make([]successor, len(snapshots))
@@ -50,7 +50,7 @@ func (s *Shard) lookUpSuccessors(ctx context.Context, snapshots []ids.Snapshot) 
 	return *found, nil
 }
 
-func (s *Shard) lookUpSuccessor(view catalog.Committed, state *schema.State, id ids.Snapshot) successor {
+func (s Successors) lookUpSuccessor(view catalog.Committed, state *schema.State, id ids.Snapshot) successor {
 	snapshot, gone := view.Snapshot(id)
 	if gone != nil {
 		return successor{snapshot: snapshot, problem: gone}
@@ -60,13 +60,13 @@ func (s *Shard) lookUpSuccessor(view catalog.Committed, state *schema.State, id 
 		return successor{snapshot: snapshot, problem: fmt.Errorf("%w with its sandbox %s", schema.SnapshotDeleted, life.Sandbox)}
 	}
 	found := successor{snapshot: snapshot, life: life, chain: view.Chain(snapshot.Head)}
-	switch finding, missing := s.findingIn(view.View, state, snapshot.Head); {
+	switch finding, missing := s.losses.findingIn(view.View, state, snapshot.Head); {
 	case finding.Damaged:
 		found.problem = api.Errorf(api.LayerCondemned, "a layer of snapshot %v is missing or damaged; run tidemark fsck", id)
 	case missing: // one 404 may be all that is known
 		found.problem = s.Unreadable(fmt.Sprintf("snapshot %v", id), "one was missing when it was last looked for")
 	default:
-		found.problem = s.checkUnwraps(snapshot)
+		found.problem = s.snapshotKeys.checkUnwraps(snapshot)
 	}
 	return found
 }
@@ -79,7 +79,7 @@ var errStillReading = errors.New("a snapshot that is kept in place of others is 
 
 // checkSuccessors also reads the layers that are at stake from the store, since the shard may not have noticed
 // a loss or damage. An object that is lost or cannot be read counts only against its own snapshots.
-func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot, doomed displaced) ([]successor, error) {
+func (s Successors) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot, doomed displaced) ([]successor, error) {
 	found, err := s.lookUpSuccessors(ctx, snapshots)
 	if err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot, d
 }
 
 // unanswered returns the problem of a snapshot on one of whose layers the store has given no verdict.
-func (s *Shard) unanswered(id ids.Snapshot, storeErr error) error {
+func (s Successors) unanswered(id ids.Snapshot, storeErr error) error {
 	if errors.Is(storeErr, store.ErrUnfinished) {
 		return errStillReading
 	}
@@ -121,7 +121,7 @@ func (s *Shard) unanswered(id ids.Snapshot, storeErr error) error {
 
 // readAtStake reads every byte of the layers at stake, within their namespace's share. Each is read once, however
 // many successors have it. No earlier reading counts, since an object may have been lost or damaged since.
-func (s *Shard) readAtStake(ctx context.Context, successors []successor, atStake map[ids.Snapshot][]schema.Layer) (catalog.Verdicts, error) {
+func (s Successors) readAtStake(ctx context.Context, successors []successor, atStake map[ids.Snapshot][]schema.Layer) (catalog.Verdicts, error) {
 	var namespace string
 	var layers []schema.Layer
 	planned := map[ids.Layer]bool{}
@@ -137,14 +137,14 @@ func (s *Shard) readAtStake(ctx context.Context, successors []successor, atStake
 	if len(layers) == 0 {
 		return nil, nil
 	}
-	turn, err := s.Admission.checking.Enter(ctx, namespace, countObjects(layers))
+	turn, err := s.admission.checking.Enter(ctx, namespace, countObjects(layers))
 	if err != nil {
 		return nil, err
 	}
 	defer turn.End()
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout+readTimeout)
 	defer cancel()
-	return s.Store.ReadAll(pace.As(ctx, pace.Background), layers)
+	return s.store.ReadAll(pace.As(ctx, pace.Background), layers)
 }
 
 // layersAtStake returns the layers of each successor that a doomed snapshot may be able to do without. The loss of
@@ -152,7 +152,7 @@ func (s *Shard) readAtStake(ctx context.Context, successors []successor, atStake
 //
 // Only an ancestor is sure to need what it shares with a successor, since any other snapshot may have overwritten a damaged block.
 // One that is on another shard or in another namespace counts as no ancestor. If a successor names no doomed snapshot, all is at stake.
-func (s *Shard) layersAtStake(successors []successor, doomed displaced) map[ids.Snapshot][]schema.Layer {
+func (s Successors) layersAtStake(successors []successor, doomed displaced) map[ids.Snapshot][]schema.Layer {
 	view := s.Arbiter.Committed()
 	rows := map[ids.Snapshot]schema.Snapshot{}
 	sharedWith := func(found successor, id ids.Snapshot) (layers int) {
@@ -184,12 +184,12 @@ func (s *Shard) layersAtStake(successors []successor, doomed displaced) map[ids.
 
 // Unreadable returns the error for something that has layers which the store does not send. That is
 // never final. But if the node can otherwise use the store, it says that waiting may not help.
-func (s *Shard) Unreadable(what, why string) error {
-	if s.Healthy != nil && !s.Healthy() {
+func (s Successors) Unreadable(what, why string) error {
+	if s.healthy != nil && !s.healthy() {
 		return api.Errorf(api.Unavailable, "%s cannot be checked while this node cannot use the store: %s", what, why)
 	}
-	if s.StoreStrain != nil {
-		if strain := s.StoreStrain(); strain != nil {
+	if s.storeStrain != nil {
+		if strain := s.storeStrain(); strain != nil {
 			return api.Errorf(api.Unavailable, "%s cannot be checked for now, because %v", what, strain)
 		}
 	}
@@ -197,7 +197,7 @@ func (s *Shard) Unreadable(what, why string) error {
 }
 
 // checkRestorable returns a snapshot if it can be restored now, and so may take the place of some others.
-func (s *Shard) checkRestorable(ctx context.Context, id ids.Snapshot, insteadOf []ids.Snapshot) (*api.Snapshot, error) {
+func (s Successors) checkRestorable(ctx context.Context, id ids.Snapshot, insteadOf []ids.Snapshot) (*api.Snapshot, error) {
 	found, err := s.checkSuccessors(ctx, []ids.Snapshot{id}, displaced{id: insteadOf})
 	if err != nil {
 		return nil, err
@@ -212,7 +212,7 @@ func (s *Shard) checkRestorable(ctx context.Context, id ids.Snapshot, insteadOf 
 
 // CheckCopy returns a snapshot if it can be restored: it is not deleted or being replaced, its key opens,
 // and the bucket has every byte of its chain now.
-func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.Snapshot, error) {
+func (s Successors) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.Snapshot, error) {
 	f := newForm("copy")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	if f.err != nil {
@@ -231,7 +231,7 @@ func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.
 // CheckKept says which of some snapshots can be restored, and have no expiry. Retention deletes
 // older snapshots only after this confirmation. It fails if any shard that has a layer at stake
 // cannot confirm that it is intact. So a sandbox's rule seldom asks the shard of its template.
-func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
+func (s Successors) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
 	snapshots, err := s.ownSnapshots(req.Snapshots)
 	if err != nil {
 		return nil, err
@@ -276,7 +276,7 @@ func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 }
 
 // checkOthers fails unless some other shards confirm that they know of no loss that they have yet to report.
-func (s *Shard) checkOthers(ctx context.Context, others []ids.Shard) error {
+func (s Successors) checkOthers(ctx context.Context, others []ids.Shard) error {
 	errs := make([]error, len(others))
 	var calls []func()
 	for i, other := range others {
@@ -307,7 +307,7 @@ func parseDisplaced(successions []*api.Succession) (displaced, error) {
 
 // ConfirmSuccessors returns those of some snapshots that are still there, and are not being deleted
 // in favour of others themselves. It is quick, because it does not ask the store.
-func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
+func (s Successors) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
 	snapshots, err := s.ownSnapshots(req.Snapshots)
 	if err != nil {
 		return nil, err

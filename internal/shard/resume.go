@@ -14,7 +14,7 @@ import (
 )
 
 // ResumeCollector ends every pause, if the request acknowledges the reason of each. With UncleanStop it only vouches for an unclean stop.
-func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
+func (s Recovery) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
 	before, err := decide(ctx, s, func(tx *catalog.Tx) (schema.State, error) {
 		tx.RestsOnItself() // A deposed group does not know of a later pause.
 		return *tx.State, checkPauseVersion(tx.State, req)
@@ -33,7 +33,7 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 	return &api.ResumeCollectorResponse{}, nil
 }
 
-func (s *Shard) vouchForStop(ctx context.Context, req *api.ResumeCollectorRequest, before schema.State) error {
+func (s Recovery) vouchForStop(ctx context.Context, req *api.ResumeCollectorRequest, before schema.State) error {
 	if before.Pauses.Has(schema.PausedByEarlierVersion) {
 		if err := s.allWhole(ctx); err != nil {
 			return err
@@ -55,7 +55,7 @@ func (s *Shard) vouchForStop(ctx context.Context, req *api.ResumeCollectorReques
 var errStoppedAnew = api.StoppedAnew.Errorf(api.InvalidArgument, "pause_version: deletion has been stopped since the command began, or since that version was read; "+
 	"see tidemark status, and then run gc resume again, or call again with the pause_version from GetCollector")
 
-func (s *Shard) resume(ctx context.Context, req *api.ResumeCollectorRequest, before schema.State) error {
+func (s Recovery) resume(ctx context.Context, req *api.ResumeCollectorRequest, before schema.State) error {
 	if before.MayLackHolds() {
 		if err := s.allWhole(ctx); err != nil {
 			return err
@@ -68,7 +68,7 @@ func (s *Shard) resume(ctx context.Context, req *api.ResumeCollectorRequest, bef
 		return err
 	}
 	if before.MayLackHolds() && !req.GetAbandonVolumes() {
-		if err := s.allHoldsChecked(ctx); err != nil {
+		if err := s.doubt.allHoldsChecked(ctx); err != nil {
 			return err
 		}
 	}
@@ -85,7 +85,7 @@ func (s *Shard) resume(ctx context.Context, req *api.ResumeCollectorRequest, bef
 	return err
 }
 
-func (s *Shard) mayResume(state *schema.State, req *api.ResumeCollectorRequest) error {
+func (s Recovery) mayResume(state *schema.State, req *api.ResumeCollectorRequest) error {
 	if state.MayLackHolds() && state.Losses.Alarms > 0 { // as in allWhole
 		return errMissingLayers(int(s.ID))
 	}
@@ -115,7 +115,7 @@ func errMissingLayers(shard int) error {
 // allWhole returns an error while any shard is dropping layers, or has missing ones. A link whose parent
 // a salvage has lost has no hold on that parent. So if a shard resumed deletion meanwhile, it could delete
 // the rest of a chain that no operator has given up (I13).
-func (s *Shard) allWhole(ctx context.Context) error {
+func (s Recovery) allWhole(ctx context.Context) error {
 	shards, err := SettledLosses(ctx, s.Peers, s.SideBySide)
 	if i := slices.IndexFunc(shards, func(l *api.CountLossesResponse) bool { return l.Missing > 0 }); i >= 0 {
 		return errMissingLayers(i)
@@ -157,7 +157,7 @@ func everyShardsLosses(ctx context.Context, peers api.PeerServiceClient, sideByS
 }
 
 // CountLosses says what the shard lacks and has dropped. It fails while the shard is dropping.
-func (s *Shard) CountLosses(ctx context.Context, _ *api.CountLossesRequest) (*api.CountLossesResponse, error) {
+func (s Recovery) CountLosses(ctx context.Context, _ *api.CountLossesRequest) (*api.CountLossesResponse, error) {
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.CountLossesResponse, error) {
 		d := tx.State.Drop
 		if d.UnderWay {

@@ -24,7 +24,7 @@ func TestOnlyItsOwnFlagEndsAnAlarm(t *testing.T) {
 		for _, alsoByOperator := range []bool{false, true} {
 			p := newPair(t)
 			if alsoByOperator {
-				must(p.shards[0].PauseCollector(t.Context(), &api.PauseCollectorRequest{}))
+				must(p.shards[0].Jobs().PauseCollector(t.Context(), &api.PauseCollectorRequest{}))
 			}
 			p.do(0, func(tx *catalog.Tx) { recovery.Pause(tx, "alarm: the replicas differ") })
 			if err := p.resumeWith(0, req); p.state(0).Pauses.Alarm == "" {

@@ -103,7 +103,7 @@ func CheckRule(rule *api.RetentionRule) error {
 }
 
 // SetExpiry changes when a snapshot expires.
-func (s *Shard) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.SetExpiryResponse, error) {
+func (s Expiries) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.SetExpiryResponse, error) {
 	f := newForm("expiry")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	ttl := f.lifetime("ttl_ms", req.TtlMs)
@@ -115,7 +115,7 @@ func (s *Shard) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.
 	if ttl == 0 && !req.AcceptRetention {
 		mustStay = s.checkNoRuleCovers(ctx, id)
 	}
-	s.replacements.beforeShowing(id, "", s.Admission.readersWait)
+	s.replacements.beforeShowing(id, "", s.admission.readersWait)
 	snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return expiry.SetExpiry(tx, request, id, ttl, mustStay) })
 	if err != nil {
 		return nil, err
@@ -125,7 +125,7 @@ func (s *Shard) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.
 
 // checkNoRuleCovers fails if a retention rule would apply to a snapshot once it has no expiry.
 // Whoever removes an expiry wants to keep the snapshot, and the rule might delete it at once.
-func (s *Shard) checkNoRuleCovers(ctx context.Context, id ids.Snapshot) error {
+func (s Expiries) checkNoRuleCovers(ctx context.Context, id ids.Snapshot) error {
 	snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return tx.Snapshot(id) })
 	if err != nil {
 		return fmt.Errorf("reading the snapshot: %v", err)
@@ -144,7 +144,7 @@ func (s *Shard) checkNoRuleCovers(ctx context.Context, id ids.Snapshot) error {
 }
 
 // ReadRetention returns what a pass over a namespace needs to know. It runs on shard 0.
-func (s *Shard) ReadRetention(ctx context.Context, req *api.ReadRetentionRequest) (*api.ReadRetentionResponse, error) {
+func (s Expiries) ReadRetention(ctx context.Context, req *api.ReadRetentionRequest) (*api.ReadRetentionResponse, error) {
 	f := newForm("get")
 	namespace := f.namespace(req.Namespace)
 	if f.err != nil {
@@ -172,7 +172,7 @@ func whyNotRetaining(state *schema.State) string {
 
 // ClearSnapshots is ClearSnapshot for many. It runs on shard 0. With an intent of 0, it only
 // reports whether the snapshot has a name.
-func (s *Shard) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsRequest) (*api.ClearSnapshotsResponse, error) {
+func (s Expiries) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsRequest) (*api.ClearSnapshotsResponse, error) {
 	f := newForm("tickets")
 	var snapshots []ids.Snapshot
 	for _, intent := range req.Intents {
@@ -196,7 +196,7 @@ func (s *Shard) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsReque
 
 // DeleteDue deletes snapshots for retention, in the same steps as DeleteSnapshot. One that
 // is named meanwhile is left for the next pass.
-func (s *Shard) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
+func (s Expiries) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
 	snapshots, successors, err := s.parseDue(req)
 	if err != nil {
 		return nil, err
@@ -219,7 +219,7 @@ func (s *Shard) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.
 
 // withoutAwaitedCopies leaves out the copies to which a squash has yet to move a name. They are due as soon as they are
 // published, if only that name keeps the original. The others are returned even if shard 0 does not answer.
-func (s *Shard) withoutAwaitedCopies(ctx context.Context, snapshots []ids.Snapshot) (batch []expiry.Deleting, _ error) {
+func (s Expiries) withoutAwaitedCopies(ctx context.Context, snapshots []ids.Snapshot) (batch []expiry.Deleting, _ error) {
 	var originals []expiry.Deleting
 	copies := map[ids.Snapshot][]expiry.Deleting{} // by original
 	for _, id := range snapshots {
@@ -244,7 +244,7 @@ func (s *Shard) withoutAwaitedCopies(ctx context.Context, snapshots []ids.Snapsh
 }
 
 // parseDue returns the snapshots that a request wants deleted, and the successors of each.
-func (s *Shard) parseDue(req *api.DeleteDueRequest) (snapshots []ids.Snapshot, successors map[ids.Snapshot][]ids.Snapshot, err error) {
+func (s Expiries) parseDue(req *api.DeleteDueRequest) (snapshots []ids.Snapshot, successors map[ids.Snapshot][]ids.Snapshot, err error) {
 	snapshots, err = s.ownSnapshots(req.Snapshots)
 	if err != nil {
 		return nil, nil, err
@@ -265,7 +265,7 @@ func (s *Shard) parseDue(req *api.DeleteDueRequest) (snapshots []ids.Snapshot, s
 	return snapshots, successors, f.err
 }
 
-func (s *Shard) ownSnapshots(texts []string) (snapshots []ids.Snapshot, _ error) {
+func (s core) ownSnapshots(texts []string) (snapshots []ids.Snapshot, _ error) {
 	f := newForm("snapshots")
 	for _, text := range texts {
 		id := field(f, "snapshots", text, ids.ParseSnapshot)
@@ -283,7 +283,7 @@ type dueResult struct {
 }
 
 // deleteDue deletes those of a batch whose successors are all there, in the steps that replace.go describes.
-func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.Deleting, successors map[ids.Snapshot][]ids.Snapshot) (dueResult, error) {
+func (s Expiries) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.Deleting, successors map[ids.Snapshot][]ids.Snapshot) (dueResult, error) {
 	var doomed, kept []ids.Snapshot
 	for _, d := range batch {
 		if len(successors[d.ID]) > 0 {
@@ -294,7 +294,7 @@ func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.De
 	if len(doomed) == 0 {
 		return s.decideDue(ctx, due, batch, func() bool { return false })
 	}
-	c := s.confirm(ctx, due.Namespace, doomed, kept)
+	c := s.successors.confirm(ctx, due.Namespace, doomed, kept)
 	defer s.replacements.finish(c.attempt)
 	view := s.Arbiter.Committed()
 	batch = slices.DeleteFunc(slices.Clone(batch), func(d expiry.Deleting) bool {
@@ -313,7 +313,7 @@ func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.De
 }
 
 // decideDue takes as many decisions as a batch needs.
-func (s *Shard) decideDue(ctx context.Context, due expiry.Due, batch []expiry.Deleting, attemptHasEnded func() bool) (all dueResult, _ error) {
+func (s Expiries) decideDue(ctx context.Context, due expiry.Due, batch []expiry.Deleting, attemptHasEnded func() bool) (all dueResult, _ error) {
 	for {
 		some, err := decideInBackground(ctx, s, func(tx *catalog.Tx) (r dueResult, err error) {
 			if attemptHasEnded() {
@@ -332,7 +332,7 @@ func (s *Shard) decideDue(ctx context.Context, due expiry.Due, batch []expiry.De
 }
 
 // clearAll returns the snapshots that shard 0 has found to have no name.
-func (s *Shard) clearAll(ctx context.Context, batch []expiry.Deleting) (cleared []expiry.Deleting, _ error) {
+func (s Expiries) clearAll(ctx context.Context, batch []expiry.Deleting) (cleared []expiry.Deleting, _ error) {
 	req := &api.ClearSnapshotsRequest{}
 	for _, d := range batch {
 		req.Intents = append(req.Intents, &api.Intent{Snapshot: d.ID.String(), Intent: d.Intent})

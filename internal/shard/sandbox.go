@@ -96,13 +96,13 @@ func (sb Sandboxes) RollBackSandbox(ctx context.Context, req *api.RollBackSandbo
 
 // askAboutCheckpoint asks the other shards about a checkpoint's chain, as a publish does. If there is no such checkpoint, the decision says so.
 func (sb Sandboxes) askAboutCheckpoint(ctx context.Context, box string, sequence uint64) catalog.Hearsay {
-	others := catalog.Hearsay{LostElsewhere: sb.s.reportedLost}
+	others := catalog.Hearsay{LostElsewhere: lossesOf(sb.s).reportedLost}
 	id, err := ids.ParseSandbox(box)
 	if err != nil {
 		return others
 	}
 	if checkpoint, err := sandbox.CheckpointAt(sb.s.Arbiter.Committed().View, id, sequence); err == nil {
-		others.SaidToBeLost = sb.s.askAboutLosses(ctx, checkpoint.Head)
+		others.SaidToBeLost = lossesOf(sb.s).askAboutLosses(ctx, checkpoint.Head)
 	}
 	return others
 }
@@ -236,7 +236,7 @@ func (sb Sandboxes) ListCheckpoints(ctx context.Context, req *api.ListCheckpoint
 		}
 		for _, checkpoint := range page {
 			listed := snapshotReply(checkpoint)
-			_, listed.Missing = sb.s.findingIn(view.View, &state, checkpoint.Head)
+			_, listed.Missing = lossesOf(sb.s).findingIn(view.View, &state, checkpoint.Head)
 			reply.Snapshots = append(reply.Snapshots, listed)
 		}
 		return reply, nil

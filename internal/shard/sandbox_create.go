@@ -205,10 +205,10 @@ func (sb Sandboxes) newSourceCall(req *api.LookUpSourceRequest) Call {
 			return &api.SandboxSource{Namespace: source.Namespace, Refusal: uint32(refusal)}, nil
 		}
 		restOnSource(tx, id, source)
-		_, missing := sb.s.findingIn(&tx.View, tx.State, source.Row)
+		_, missing := lossesOf(sb.s).findingIn(&tx.View, tx.State, source.Row)
 		return &api.SandboxSource{
 			Snapshot: source.Snapshot.String(), Layer: source.Layer.String(), WrappedKey: []byte(source.Key), Namespace: source.Namespace,
-			Missing: missing || sb.s.reportedLost(&tx.View, source.Row),
+			Missing: missing || lossesOf(sb.s).reportedLost(&tx.View, source.Row),
 			Popular: id.snapshot.Serial != 0 && sb.s.popularity.noteFork(id.snapshot, tx.Env.Uptime),
 		}, err
 	})

@@ -43,7 +43,7 @@ type laterCheck struct {
 func (c *laterCheck) mustRead() bool { return c.problem == nil && len(c.layers) > 0 }
 
 // planLaterCheck asks the catalog alone. A snapshot that is in no sandbox gets a check with nothing to read.
-func (s *Shard) planLaterCheck(id ids.Snapshot) (*laterCheck, error) {
+func (s Successors) planLaterCheck(id ids.Snapshot) (*laterCheck, error) {
 	view := s.Arbiter.Committed()
 	doomed, gone := view.LiveOrTrashed(id)
 	if gone != nil || doomed.Checkpoint.Sandbox == 0 {
@@ -78,12 +78,12 @@ func (s *Shard) planLaterCheck(id ids.Snapshot) (*laterCheck, error) {
 
 // runLaterChecks reads the layers of some checks, and sets their problems. Each
 // check asks the store by itself, so an object that hangs counts against no other.
-func (s *Shard) runLaterChecks(ctx context.Context, checks []*laterCheck) {
+func (s Successors) runLaterChecks(ctx context.Context, checks []*laterCheck) {
 	objects := 0
 	for _, c := range checks {
 		objects += countObjects(c.layers)
 	}
-	turn, err := s.Admission.checking.Enter(ctx, checks[0].doomed.Namespace, objects)
+	turn, err := s.admission.checking.Enter(ctx, checks[0].doomed.Namespace, objects)
 	if err != nil {
 		for _, c := range checks {
 			c.problem = err
@@ -115,13 +115,13 @@ func sandboxesInTurn(checks []*laterCheck) []*laterCheck {
 }
 
 // readLater returns nil if the store has every byte of a check's layers. It reports damage, as any reader does.
-func (s *Shard) readLater(ctx context.Context, c *laterCheck) error {
+func (s Successors) readLater(ctx context.Context, c *laterCheck) error {
 	left := slices.Clone(c.layers)
 	for try := 1; ; try++ {
-		verdicts, err := s.Store.ReadAll(pace.As(ctx, pace.Background), left)
+		verdicts, err := s.store.ReadAll(pace.As(ctx, pace.Background), left)
 		for _, layer := range left {
 			if intact, answered := verdicts[layer.ID]; answered && !intact {
-				s.suspect(layer.ID)
+				s.losses.suspect(layer.ID)
 				return errSpared
 			}
 		}
@@ -136,14 +136,14 @@ func (s *Shard) readLater(ctx context.Context, c *laterCheck) error {
 }
 
 // checkLater returns nil if prune may delete a snapshot that has no successors, as far as its sandbox is concerned.
-func (s *Shard) checkLater(ctx context.Context, id ids.Snapshot) error {
+func (s Successors) checkLater(ctx context.Context, id ids.Snapshot) error {
 	c, err := s.planLaterCheck(id)
 	if err != nil || !c.mustRead() {
 		return cmp.Or(err, c.problem)
 	}
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout+readTimeout)
 	defer cancel()
-	turn, err := s.Admission.replacing.Enter(ctx, "all callers", 1)
+	turn, err := s.admission.replacing.Enter(ctx, "all callers", 1)
 	if err != nil {
 		return err
 	}
@@ -154,14 +154,14 @@ func (s *Shard) checkLater(ctx context.Context, id ids.Snapshot) error {
 
 // withoutNeededCheckpoints leaves out the checkpoints that have no successors, unless later ones can take their place.
 // It returns the rest even if it fails. The error is Overloaded if a repeat would get further.
-func (s *Shard) withoutNeededCheckpoints(ctx context.Context, batch []expiry.Deleting, successors map[ids.Snapshot][]ids.Snapshot) (rest []expiry.Deleting, _ error) {
+func (s Expiries) withoutNeededCheckpoints(ctx context.Context, batch []expiry.Deleting, successors map[ids.Snapshot][]ids.Snapshot) (rest []expiry.Deleting, _ error) {
 	var checks []*laterCheck
 	for _, d := range batch {
 		if len(successors[d.ID]) > 0 {
 			rest = append(rest, d)
 			continue
 		}
-		c, err := s.planLaterCheck(d.ID)
+		c, err := s.successors.planLaterCheck(d.ID)
 		switch {
 		case err != nil:
 			return nil, err
@@ -180,7 +180,7 @@ func (s *Shard) withoutNeededCheckpoints(ctx context.Context, batch []expiry.Del
 	if len(checks) == 0 {
 		return rest, failure
 	}
-	s.runLaterChecks(ctx, checks)
+	s.successors.runLaterChecks(ctx, checks)
 	for _, c := range checks {
 		switch {
 		case c.problem == nil:
@@ -196,7 +196,7 @@ func (s *Shard) withoutNeededCheckpoints(ctx context.Context, batch []expiry.Del
 
 // withoutSparedAnyway leaves out the checkpoints that a name, an undeletion or a pause keeps. They
 // are due at every pass, and the next ones would be read each time. It returns the rest even if it fails.
-func (s *Shard) withoutSparedAnyway(ctx context.Context, checks []*laterCheck) (rest []*laterCheck, _ error) {
+func (s Expiries) withoutSparedAnyway(ctx context.Context, checks []*laterCheck) (rest []*laterCheck, _ error) {
 	grace, err := decideInBackground(ctx, s, func(tx *catalog.Tx) (catalog.Grace, error) { return tx.Grace(), expiry.MayRetain(tx.State) })
 	if err != nil {
 		return nil, err

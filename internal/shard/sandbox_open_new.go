@@ -41,7 +41,7 @@ func (c *openNewCall) Prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := s.checkNumber(ctx, c.creation.Holder); err != nil {
+	if err := holdersOf(s).checkNumber(ctx, c.creation.Holder); err != nil {
 		return err
 	}
 	permit, mayRead, denied := s.Grants.OpenNewSandbox(req, c.creation.Name.Namespace)
@@ -157,6 +157,6 @@ func (sb Sandboxes) parseOpenNew(req *api.PinRequest, anchors uint32) (creation 
 		return creation, source, f.err
 	}
 	creation.SameMachine = sb.s.sameMachineAs(creation.Holder, req.Grant)
-	creation.Caller, err = sb.s.callerOf(creation.Holder.Number, req)
+	creation.Caller, err = ticketsOf(sb.s).callerOf(creation.Holder.Number, req)
 	return creation, source, err
 }

@@ -44,7 +44,7 @@ func (sb Sandboxes) openedReply(req *api.PinRequest, opened sandbox.Opened) *api
 		reply.Name = opened.Name.String()
 	}
 	if len(req.Ticket) > 0 {
-		reply.Settlement = sb.s.settlement(opened.Generation)
+		reply.Settlement = ticketsOf(sb.s).settlement(opened.Generation)
 	}
 	return reply
 }
@@ -76,7 +76,9 @@ func (sb Sandboxes) newCloseCall(req *api.CloseSandboxRequest) Call {
 		return &api.CloseSandboxResponse{}, nil
 	})
 	if len(req.Ticket) > 0 {
-		call.finish = func(reply proto.Message) { reply.(*api.CloseSandboxResponse).Settlement = sb.s.settlement(0) }
+		call.finish = func(reply proto.Message) {
+			reply.(*api.CloseSandboxResponse).Settlement = ticketsOf(sb.s).settlement(0)
+		}
 	}
 	return call
 }

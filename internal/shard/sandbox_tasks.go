@@ -35,7 +35,7 @@ func (sb Sandboxes) SandboxTasks(now func(context.Context) (int64, error), token
 			}
 			return 0, err
 		}},
-		{Name: "drop abandoned intents of checkpoints", Step: sb.s.dropAbandonedIntents},
+		{Name: "drop abandoned intents of checkpoints", Step: joiningOf(sb.s).dropAbandonedIntents},
 		{Name: "drop the pointers to deleted sandboxes", Step: func(ctx context.Context) (_ time.Duration, err error) {
 			pointer, err = sb.dropPointers(ctx, pointer)
 			if pointer == "" {

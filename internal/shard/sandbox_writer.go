@@ -31,7 +31,7 @@ func (sb Sandboxes) parseOpen(req *api.PinRequest) (_ sandbox.OpenRequest, err e
 	if f.err != nil {
 		return open, f.err
 	}
-	open.Caller, err = sb.s.callerOf(open.Holder.Number, req)
+	open.Caller, err = ticketsOf(sb.s).callerOf(open.Holder.Number, req)
 	return open, err
 }
 
@@ -59,7 +59,7 @@ func (c *openCall) Prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := s.checkNumber(ctx, open.Holder); err != nil {
+	if err := holdersOf(s).checkNumber(ctx, open.Holder); err != nil {
 		return err
 	}
 	c.permit, c.denied = s.Grants.OpenSandbox(req)

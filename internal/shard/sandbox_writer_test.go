@@ -181,7 +181,7 @@ func TestALostOpenThatWasNeverAnsweredLeavesNoHold(t *testing.T) {
 	p, ctx := newPair(t), t.Context()
 	box := p.sandbox()
 	open := p.opening(box, p.register("opener"))
-	open.Ticket = must(p.shards[0].TakeTicket(ctx, &api.TakeTicketRequest{Token: p.token(), Holder: open.Holder})).Ticket
+	open.Ticket = must(p.shards[0].Jobs().TakeTicket(ctx, &api.TakeTicketRequest{Token: p.token(), Holder: open.Holder})).Ticket
 	loseOpen := p.oldDisks(1)
 	p.shards[1].Owner.Await = func(context.Context, <-chan struct{}) error { return errNoRecord }
 	_, _ = p.shards[1].Pin(ctx, open) // Its caller hears no answer.

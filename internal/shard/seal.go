@@ -94,7 +94,7 @@ func (c *sealing) Gather(ctx context.Context) error {
 	}
 	s := c.s
 	if c.fearsLosses {
-		c.found.saidToBeLost = s.askAboutLosses(ctx, c.head)
+		c.found.saidToBeLost = lossesOf(s).askAboutLosses(ctx, c.head)
 	}
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
@@ -135,7 +135,7 @@ func (c *sealing) StartGather(b *batch.Batch, next batch.Step) bool {
 		c.alongside(b)
 	}
 	for _, part := range foreign {
-		s.startAskingAboutLosses(part, func(b *batch.Batch, lost bool) { c.answered(b, !lost) })
+		lossesOf(s).startAskingAboutLosses(part, func(b *batch.Batch, lost bool) { c.answered(b, !lost) })
 	}
 	s.Batches.VerifySoon(b, layers, func(b *batch.Batch, verdicts catalog.Verdicts) {
 		c.turn.End()
@@ -148,9 +148,9 @@ func (c *sealing) StartGather(b *batch.Batch, next batch.Step) bool {
 func (c *sealing) foreignParts() []foreignPart {
 	base := c.s.orderedChain(c.s.chains.underUpload(c.head))
 	if base == nil {
-		return c.s.foreignParts(c.head)
+		return lossesOf(c.s).foreignParts(c.head)
 	}
-	return c.s.foreignPartsOf(base)
+	return lossesOf(c.s).foreignPartsOf(base)
 }
 
 func (c *sealing) answered(b *batch.Batch, yes bool) {

@@ -13,7 +13,7 @@ import (
 // This file checks the tickets and receipts of requests, and tells callers whether their grants can still be lost.
 
 // signer returns the signer of tickets and receipts. The repository's secret does not change while a shard serves.
-func (s *Shard) signer() (*ticket.Signer, error) {
+func (s Tickets) signer() (*ticket.Signer, error) {
 	if known := s.knownSigner.Load(); known != nil {
 		return known, nil
 	}
@@ -38,12 +38,12 @@ type settleable interface {
 
 // caller says how early a request may be answered. Only a ticket holder can restore a lost answer,
 // so every other caller is treated as if it had set durable (H1).
-func (s *Shard) caller(durable, hasTicket bool) catalog.Caller {
+func (s Tickets) caller(durable, hasTicket bool) catalog.Caller {
 	return catalog.Caller{Durable: durable || !hasTicket, HasTicket: hasTicket}
 }
 
 // callerOf is caller for a request, whose ticket it checks.
-func (s *Shard) callerOf(holder uint32, req settleable) (catalog.Caller, error) {
+func (s Tickets) callerOf(holder uint32, req settleable) (catalog.Caller, error) {
 	caller := s.caller(req.GetDurable(), len(req.GetTicket()) > 0)
 	if caller.HasTicket {
 		_, err := s.openTicket(holder, req.GetTicket())
@@ -56,7 +56,7 @@ func (s *Shard) callerOf(holder uint32, req settleable) (catalog.Caller, error) 
 	return caller, nil
 }
 
-func (s *Shard) openTicket(holder uint32, signed []byte) (enrolment ids.Token, _ error) {
+func (s Tickets) openTicket(holder uint32, signed []byte) (enrolment ids.Token, _ error) {
 	signer, err := s.signer()
 	if err != nil {
 		return enrolment, err
@@ -69,7 +69,7 @@ func (s *Shard) openTicket(holder uint32, signed []byte) (enrolment ids.Token, _
 }
 
 // openReceipt returns nil if the request has no receipt.
-func (s *Shard) openReceipt(hold ids.Hold, signed []byte) (*schema.Receipt, error) {
+func (s Tickets) openReceipt(hold ids.Hold, signed []byte) (*schema.Receipt, error) {
 	if len(signed) == 0 {
 		return nil, nil
 	}
@@ -85,7 +85,7 @@ func (s *Shard) openReceipt(hold ids.Hold, signed []byte) (*schema.Receipt, erro
 }
 
 // signReceipt returns nil for a grant that is shipped or released.
-func (s *Shard) signReceipt(r schema.Receipt) ([]byte, error) {
+func (s Tickets) signReceipt(r schema.Receipt) ([]byte, error) {
 	if r.Hold.Released || r.Hold.Stamp < s.Owner.ShippedBelow() {
 		return nil, nil
 	}
@@ -97,7 +97,7 @@ func (s *Shard) signReceipt(r schema.Receipt) ([]byte, error) {
 }
 
 // settlement says whether the bucket has the decision with this stamp.
-func (s *Shard) settlement(stamp uint64) *api.Settlement {
+func (s Tickets) settlement(stamp uint64) *api.Settlement {
 	var whole struct { // Every grant and release has one, so it takes one allocation.
 		settlement api.Settlement
 		list       [1]*api.Progress
@@ -116,7 +116,7 @@ func (s *Shard) settlement(stamp uint64) *api.Settlement {
 }
 
 // settle gives a reply's hold its settlement, if the request has a ticket. It returns the hold's receipt, if it needs one.
-func (s *Shard) settle(reply *api.Hold, r schema.Receipt, req settleable) (receipt []byte, err error) {
+func (s Tickets) settle(reply *api.Hold, r schema.Receipt, req settleable) (receipt []byte, err error) {
 	// This comes first, so that a grant which is shipped meanwhile is not left unsettled with no receipt.
 	receipt, err = s.signReceipt(r)
 	if len(req.GetTicket()) > 0 {
@@ -134,7 +134,7 @@ func awaitLink(reply *api.Hold, parent ids.Layer, link *catalog.LinkAnswer) {
 }
 
 // ConfirmGroup names the shard's group once that has shown that it still owns the head (G19).
-func (s *Shard) ConfirmGroup(ctx context.Context, _ *api.ConfirmGroupRequest) (*api.ConfirmGroupResponse, error) {
+func (s Tickets) ConfirmGroup(ctx context.Context, _ *api.ConfirmGroupRequest) (*api.ConfirmGroupResponse, error) {
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.ConfirmGroupResponse, error) {
 		tx.RestsOnItself()
 		return &api.ConfirmGroupResponse{Group: tx.State.Doubt.Group}, nil

@@ -130,64 +130,6 @@ type Shard struct {
 	lastRenamed      uint64   // the snapshot that DriveRenamings has last tried
 }
 
-// decide runs f as a decision of the arbiter, and returns its result once that may leave the shard
-// (I2, I15). By default that is when the bucket has every earlier write, and its own (W1).
-func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
-	return ownership.Answer(ctx, s.Arbiter, s.Owner, arbiter.Grant, f)
-}
-
-// early lets a decision succeed as soon as the stamps on which it rests are shipped (W2).
-func early[T any](f func(*catalog.Tx) (T, error)) func(*catalog.Tx) (T, error) {
-	return func(tx *catalog.Tx) (T, error) {
-		tx.AllowEarly()
-		return f(tx)
-	}
-}
-
-func (s *Shard) do(ctx context.Context, f func(*catalog.Tx)) error {
-	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) {
-		f(tx)
-		return struct{}{}, nil
-	})
-	return err
-}
-
-// look runs a read outside the arbiter's order, so that no grant waits for it. An empty decision
-// follows the read, so that the ownership record names all that it has seen (I15).
-func look[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
-	return lookAnd(ctx, s, read, func(*catalog.Tx) {})
-}
-
-// lookAtHolds is look for a read that shows nothing but holds, and so rests on no stamp (W2).
-func lookAtHolds[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
-	return lookAnd(ctx, s, read, (*catalog.Tx).AllowEarly)
-}
-
-// lookAnd is look with a decision that says what the answer waits for.
-func lookAnd[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error), then func(*catalog.Tx)) (*T, error) {
-	reply, readErr := peek(ctx, s, read)
-	return decide(ctx, s, func(tx *catalog.Tx) (*T, error) {
-		then(tx)
-		return reply, readErr
-	})
-}
-
-// peek is look without the wait for the record. Status reads that way, because it must work while
-// the store does not. An empty commit comes first, which proves that the read sees everything from
-// before the call (I2).
-func peek[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
-	_, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, tx.State.Serving() })
-	if err != nil {
-		return nil, err
-	}
-	view := s.Arbiter.Committed()
-	reply, err := read(view)
-	if view.Err() != nil {
-		return nil, view.Err()
-	}
-	return reply, err
-}
-
 var reasons = map[schema.Refusal]api.Reason{
 	schema.TokenMismatch:    api.TokenMismatch,
 	schema.TokenExpired:     api.TokenExpired,

@@ -22,18 +22,18 @@ func tailsAtOnce() int64 { return int64(max(schema.MaxDepth, 16*threads.Most()))
 
 // lostInSilence reports whether a part of a chain may be lost, when its shard has not answered in time.
 // It asks that shard again while it waits for its turn at the store, and takes the first answer.
-func (s *Shard) lostInSilence(part foreignPart) bool {
+func (s Losses) lostInSilence(part foreignPart) bool {
 	deadline := time.Now().Add(verifyTimeout)
 	waiting, stopWaiting := context.WithDeadline(context.Background(), deadline)
 	defer stopWaiting()
 	answers := make(chan bool, 2)
-	s.Batches.askAgain(lossQuestion{part, func(_ *batch.Batch, lost bool, err error) {
+	s.batches.askAgain(lossQuestion{part, func(_ *batch.Batch, lost bool, err error) {
 		if err == nil {
 			answers <- lost
 			stopWaiting()
 		}
 	}})
-	turns, needed := s.Batches.turnsAtTails(), int64(len(part.layers))
+	turns, needed := s.batches.turnsAtTails(), int64(len(part.layers))
 	if err := turns.Acquire(waiting, needed); err != nil {
 		answers <- true // It counts only if the shard has not answered.
 		return <-answers
@@ -56,7 +56,7 @@ func (b *Batches) turnsAtTails() *semaphore.Weighted {
 }
 
 // lostInStore reports whether the store fails to vouch for any of some layers.
-func (s *Shard) lostInStore(ctx context.Context, entries []schema.Entry) bool {
-	verdicts, _ := s.Store.ReadTails(ctx, sealedLayers(entries))
+func (s Losses) lostInStore(ctx context.Context, entries []schema.Entry) bool {
+	verdicts, _ := s.store.ReadTails(ctx, sealedLayers(entries))
 	return slices.ContainsFunc(entries, func(e schema.Entry) bool { return !verdicts[e.ID] })
 }

@@ -58,7 +58,7 @@ func TestASlowShardSendsFewPublishesToTheStore(t *testing.T) {
 			var confirmed, refused atomic.Int64
 			for serial := range uint64(publishes) {
 				part := foreignPart{1, []schema.Entry{{ID: ids.Layer{Shard: 1, Serial: serial + 1}}}}
-				s.startAskingAboutLosses(part, func(_ *batch.Batch, lost bool) {
+				lossesOf(s).startAskingAboutLosses(part, func(_ *batch.Batch, lost bool) {
 					if lost {
 						refused.Add(1)
 					} else {

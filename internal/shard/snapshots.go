@@ -60,15 +60,15 @@ func (c *publishCall) Prepare(ctx context.Context) error {
 	if f.err != nil {
 		return f.err
 	}
-	if err := s.checkNumber(ctx, publish.Holder); err != nil {
+	if err := holdersOf(s).checkNumber(ctx, publish.Holder); err != nil {
 		return err
 	}
-	key, err := s.offer(req.EncryptionKey)
+	key, err := snapshotKeysOf(s).offer(req.EncryptionKey)
 	if err != nil {
 		return err
 	}
 	publish.Key = key
-	publish.LostElsewhere = s.reportedLost
+	publish.LostElsewhere = lossesOf(s).reportedLost
 	permit, denied := authorise(ctx, s, s.Grants.Publish, req)
 	applyPermit(&publish.Request, permit, denied)
 	publish.Sequencer = sequencer(checkpoint, permit)
@@ -94,12 +94,12 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, r
 	if f.err != nil {
 		return f.err
 	}
-	publish.Holdings, err = s.lookUpHoldings(ctx, publish, permit.Follows)
+	publish.Holdings, err = agesOf(s).lookUpHoldings(ctx, publish, permit.Follows)
 	if err != nil {
 		return err
 	}
-	publish.CopyOf, err = s.original(ctx, req.CopyOf, publish.Namespace, permit.Labels)
-	s.follow(ctx, publish, permit.Follows, inheritsMarks(req))
+	publish.CopyOf, err = agesOf(s).original(ctx, req.CopyOf, publish.Namespace, permit.Labels)
+	agesOf(s).follow(ctx, publish, permit.Follows, inheritsMarks(req))
 	return err
 }
 
@@ -119,7 +119,7 @@ func (c *publishCall) Reply(ctx context.Context, decided error) (proto.Message, 
 		return nil, err
 	}
 	c.End()
-	if err := c.s.awaitDate(ctx, &c.snapshot); err != nil {
+	if err := agesOf(c.s).awaitDate(ctx, &c.snapshot); err != nil {
 		return nil, err
 	}
 	return &api.PublishResponse{Snapshot: snapshotReply(c.snapshot), Opened: c.s.openedBy(c.req.Checkpoint, c.snapshot.ID)}, nil
@@ -144,7 +144,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	var checked *api.Snapshot
 	if req.OnlyIfIntact {
 		var err error
-		checked, err = s.checkRestorable(ctx, id, insteadOf)
+		checked, err = successorsOf(s).checkRestorable(ctx, id, insteadOf)
 		if err != nil {
 			return nil, err
 		}
@@ -161,7 +161,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 		tx.RestsOn(w.snapshot.Stamp)
 		if err == nil {
 			w.chain = tx.Chain(w.snapshot.Head)
-			_, w.missing = s.findingIn(&tx.View, tx.State, w.snapshot.Head)
+			_, w.missing = lossesOf(s).findingIn(&tx.View, tx.State, w.snapshot.Head)
 		}
 		return w, err
 	})

@@ -23,7 +23,7 @@ const (
 )
 
 // ReadReferences reads some layers and their references.
-func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesRequest) (*api.ReadReferencesResponse, error) {
+func (s Inspection) ReadReferences(ctx context.Context, req *api.ReadReferencesRequest) (*api.ReadReferencesResponse, error) {
 	if req.Subject != "" {
 		return s.lookUpSubject(ctx, req.Subject)
 	}
@@ -41,7 +41,7 @@ func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesReque
 
 // lookForWhy is look, but in an outage it needs neither a record nor a lease, as status does not.
 // An operator needs `tidemark why` most when the store is failing. Such a reply must say that it is unconfirmed.
-func lookForWhy[T any](ctx context.Context, s *Shard, read func(_ catalog.Committed, unconfirmed bool) (*T, error)) (*T, error) {
+func lookForWhy[T any](ctx context.Context, s Inspection, read func(_ catalog.Committed, unconfirmed bool) (*T, error)) (*T, error) {
 	reply, err := look(ctx, s, func(view catalog.Committed) (*T, error) { return read(view, false) })
 	if err != nil && s.Owner.Outage() != nil && !s.Owner.Superseded() {
 		return peek(ctx, s, func(view catalog.Committed) (*T, error) { return read(view, true) })
@@ -50,7 +50,7 @@ func lookForWhy[T any](ctx context.Context, s *Shard, read func(_ catalog.Commit
 }
 
 // lookUpSubject stands in for GetName and GetSnapshot when `tidemark why` gets no answer from those. It says nothing of what it does not find.
-func (s *Shard) lookUpSubject(ctx context.Context, subject string) (*api.ReadReferencesResponse, error) {
+func (s Inspection) lookUpSubject(ctx context.Context, subject string) (*api.ReadReferencesResponse, error) {
 	return ownership.Answer(ctx, s.Arbiter, nil, arbiter.Grant, func(tx *catalog.Tx) (*api.ReadReferencesResponse, error) {
 		reply := &api.ReadReferencesResponse{}
 		id, err := ids.ParseSnapshot(subject)
@@ -71,24 +71,24 @@ func (s *Shard) lookUpSubject(ctx context.Context, subject string) (*api.ReadRef
 }
 
 // beforeShowingSnapshotsOf ends the attempts to delete the snapshots of some layers (see replacements).
-func (s *Shard) beforeShowingSnapshotsOf(layers []string) {
+func (s Inspection) beforeShowingSnapshotsOf(layers []string) {
 	for _, attempt := range s.replacements.list() {
 		for _, id := range attempt.snapshots {
 			doomed, _ := s.Arbiter.Committed().Snapshot(id)
 			if doomed.Head.Serial == 0 || slices.Contains(layers, doomed.Head.String()) {
-				s.replacements.beforeShowing(id, "", s.Admission.readersWait)
+				s.replacements.beforeShowing(id, "", s.admission.readersWait)
 			}
 		}
 	}
 }
 
 // referencesReply leaves out snapshots once their labels have used up the room, which is in bytes.
-func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer, room *int) *api.References {
+func (s Inspection) referencesReply(view catalog.Committed, id ids.Layer, room *int) *api.References {
 	k := inspect.ReadReferences(view.View, id, maxReferences)
 	state := view.State()
 	reply := &api.References{Relative: &api.Relative{More: k.More, InDoubt: state.Spares(id.Serial)}, Holds: k.Holds}
 	if l, err := view.Layer(id); err == nil {
-		reply.Relative.Layer = s.layerReply(l)
+		reply.Relative.Layer = layerReply(s.store.Repository(), l)
 		if l.State >= schema.Condemned {
 			reply.Relative.Deletion = deletionReply(inspect.DeletionOf(&l))
 		}
@@ -122,7 +122,7 @@ func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer, room *int)
 }
 
 // FindHolds reads holds whose holders are not known.
-func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
+func (s Inspection) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
 	return lookForWhy(ctx, s, func(view catalog.Committed, unconfirmed bool) (*api.FindHoldsResponse, error) {
 		reply := &api.FindHoldsResponse{Unconfirmed: unconfirmed}
 		secret := view.State().Secret
@@ -138,7 +138,7 @@ func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.
 }
 
 // ReadHolders reads holders by number, or the suspects. It runs on shard 0.
-func (s *Shard) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
+func (s Inspection) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
 	if !req.Suspects {
 		return lookForWhy(ctx, s, func(view catalog.Committed, unconfirmed bool) (*api.ReadHoldersResponse, error) {
 			return &api.ReadHoldersResponse{Holders: holdersReply(view, req.Numbers), Unconfirmed: unconfirmed}, nil
@@ -159,7 +159,7 @@ func holdersReply(view catalog.Committed, numbers []uint32) map[uint32]*api.Hold
 }
 
 // WeighHolders says how many bytes some holders keep on this shard.
-func (s *Shard) WeighHolders(ctx context.Context, req *api.WeighHoldersRequest) (*api.ListSuspectsResponse, error) {
+func (s Inspection) WeighHolders(ctx context.Context, req *api.WeighHoldersRequest) (*api.ListSuspectsResponse, error) {
 	return lookAtHolds(ctx, s, func(view catalog.Committed) (*api.ListSuspectsResponse, error) {
 		w := inspect.Weigh(view.View, req.Numbers, maxWeighed)
 		reply := &api.ListSuspectsResponse{PinnedBytes: w.Total}
@@ -174,7 +174,7 @@ func (s *Shard) WeighHolders(ctx context.Context, req *api.WeighHoldersRequest) 
 }
 
 // ListDeletions reads a page of the shard's record of deletions.
-func (s *Shard) ListDeletions(ctx context.Context, req *api.ListDeletionsRequest) (*api.ListDeletionsResponse, error) {
+func (s Inspection) ListDeletions(ctx context.Context, req *api.ListDeletionsRequest) (*api.ListDeletionsResponse, error) {
 	const tokenForm = "%d.%d"
 	f := newForm("list")
 	size := f.pageSize(req.PageSize)

@@ -15,21 +15,21 @@ type Suspects interface {
 }
 
 // suspect has a layer of this shard read back. It ignores those of other shards.
-func (s *Shard) suspect(id ids.Layer) {
-	if s.Suspects != nil && id.Shard == s.ID {
-		s.Suspects.Suspect(id)
+func (s Losses) suspect(id ids.Layer) {
+	if s.suspects != nil && id.Shard == s.ID {
+		s.suspects.Suspect(id)
 	}
 }
 
-func (s *Shard) hasSuspects() bool { return s.Suspects != nil && s.Suspects.HasSuspects() }
+func (s Losses) hasSuspects() bool { return s.suspects != nil && s.suspects.HasSuspects() }
 
 // awaitsVerdict reports whether a layer of this shard has been reported, and saves must wait until it has been read.
-func (s *Shard) awaitsVerdict(id ids.Layer) bool {
-	return s.hasSuspects() && s.Suspects.HoldsUpSaves(id)
+func (s Losses) awaitsVerdict(id ids.Layer) bool {
+	return s.hasSuspects() && s.suspects.HoldsUpSaves(id)
 }
 
 // reportedLost reports whether another shard or a reader has reported a layer of a chain.
-func (s *Shard) reportedLost(view *schema.View, head ids.Layer) bool {
+func (s Losses) reportedLost(view *schema.View, head ids.Layer) bool {
 	if s.lostElsewhere(view, head) {
 		return true
 	}

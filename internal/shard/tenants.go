@@ -10,14 +10,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
-	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/security/grants"
 )
 
@@ -62,7 +60,7 @@ func (s *Shard) setPayer(ctx context.Context, add *catalog.Add, permit grants.Pe
 }
 
 // ListShardNamespaces lists the namespaces that have snapshots on this shard. A page token is the last of them.
-func (s *Shard) ListShardNamespaces(ctx context.Context, req *api.ListShardNamespacesRequest) (*api.ListNamespacesResponse, error) {
+func (s Tenants) ListShardNamespaces(ctx context.Context, req *api.ListShardNamespacesRequest) (*api.ListNamespacesResponse, error) {
 	f := newForm("list")
 	prefix := f.text("prefix", req.Request.GetPrefix(), 0, maxName)
 	after := f.text("page_token", req.Request.GetPageToken(), 0, maxName)
@@ -72,7 +70,7 @@ func (s *Shard) ListShardNamespaces(ctx context.Context, req *api.ListShardNames
 	}
 	return look(ctx, s, func(view catalog.Committed) (*api.ListNamespacesResponse, error) {
 		var found []string
-		err := s.Admission.listInTurn(ctx, req.Share, func() { found = names.FindNamespaces(view.View, prefix, after, req.Request.GetTrashed(), size) })
+		err := s.admission.listInTurn(ctx, req.Share, func() { found = names.FindNamespaces(view.View, prefix, after, req.Request.GetTrashed(), size) })
 		reply := &api.ListNamespacesResponse{}
 		for _, name := range found {
 			reply.Namespaces = append(reply.Namespaces, &api.Namespace{Name: name})
@@ -87,7 +85,7 @@ func (s *Shard) ListShardNamespaces(ctx context.Context, req *api.ListShardNames
 // The rest of this file runs on shard 0.
 
 // ReportUsage records a shard's report in shard 0's totals.
-func (s *Shard) ReportUsage(ctx context.Context, report *api.UsageReport) (*api.UsageReply, error) {
+func (s Tenants) ReportUsage(ctx context.Context, report *api.UsageReport) (*api.UsageReply, error) {
 	if err := checkListable(report.Shard); err != nil {
 		return nil, err
 	}
@@ -98,13 +96,8 @@ func (s *Shard) ReportUsage(ctx context.Context, report *api.UsageReport) (*api.
 	})
 }
 
-// decideInBackground is decide for work that must not delay grants.
-func decideInBackground[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
-	return ownership.Answer(ctx, s.Arbiter, s.Owner, arbiter.Background, f)
-}
-
 // GetNamespace describes a namespace.
-func (s *Shard) GetNamespace(ctx context.Context, req *api.GetNamespaceRequest) (*api.GetNamespaceResponse, error) {
+func (s Tenants) GetNamespace(ctx context.Context, req *api.GetNamespaceRequest) (*api.GetNamespaceResponse, error) {
 	f := newForm("get")
 	namespace := f.namespace(req.Namespace)
 	if f.err != nil {
@@ -116,7 +109,7 @@ func (s *Shard) GetNamespace(ctx context.Context, req *api.GetNamespaceRequest) 
 }
 
 // ListNamespaces lists namespaces. A page token is the last one that it looked at.
-func (s *Shard) ListNamespaces(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
+func (s Tenants) ListNamespaces(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
 	f := newForm("list")
 	prefix := f.text("prefix", req.Prefix, 0, maxName)
 	after := f.text("page_token", req.PageToken, 0, maxName)
@@ -181,7 +174,7 @@ func (f *form) account(scope *api.QuotaScope, sets bool) (a tenants.Account) {
 }
 
 // GetQuota describes the limits of a namespace or a host, or the defaults.
-func (s *Shard) GetQuota(ctx context.Context, req *api.GetQuotaRequest) (*api.GetQuotaResponse, error) {
+func (s Tenants) GetQuota(ctx context.Context, req *api.GetQuotaRequest) (*api.GetQuotaResponse, error) {
 	f := newForm("get")
 	account := f.account(req.Scope, false)
 	if f.err != nil {
@@ -191,7 +184,7 @@ func (s *Shard) GetQuota(ctx context.Context, req *api.GetQuotaRequest) (*api.Ge
 }
 
 // SetQuota records a quota. The other shards hear of it with their next report.
-func (s *Shard) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.SetQuotaResponse, error) {
+func (s Tenants) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.SetQuotaResponse, error) {
 	f := newForm("quota")
 	account := f.account(req.Scope, proto.Size(req.Quota) > 0)
 	if err := tenants.CheckQuota(account, req.Quota); err != nil {
@@ -212,7 +205,7 @@ func (s *Shard) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.Se
 }
 
 // SetRetention records a namespace's rule. The other shards hear of it with their next report.
-func (s *Shard) SetRetention(ctx context.Context, req *api.SetRetentionRequest) (*api.SetRetentionResponse, error) {
+func (s Tenants) SetRetention(ctx context.Context, req *api.SetRetentionRequest) (*api.SetRetentionResponse, error) {
 	f := newForm("retention")
 	namespace := f.settingsNamespace(req.Namespace, req.Rule != nil)
 	f.rule(req.Rule)
@@ -232,7 +225,7 @@ func (s *Shard) SetRetention(ctx context.Context, req *api.SetRetentionRequest) 
 	})
 }
 
-func (s *Shard) changePolicy(ctx context.Context, f *form, token string, setting catalog.Setting, change func(*catalog.Tx) error) error {
+func (s Tenants) changePolicy(ctx context.Context, f *form, token string, setting catalog.Setting, change func(*catalog.Tx) error) error {
 	request := f.fingerprint(token)
 	if f.err != nil {
 		return f.err

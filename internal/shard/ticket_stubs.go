@@ -19,7 +19,7 @@ type TicketStubs interface {
 }
 
 // StubSweep returns the task that deletes the stubs of tickets that have ended. It rests before its first pass too.
-func (s *Shard) StubSweep() task.Task {
+func (s Tickets) StubSweep() task.Task {
 	const rest = 10 * time.Minute
 	rested := false
 	return task.Task{Name: "delete the stubs of ended tickets", Step: func(ctx context.Context) (time.Duration, error) {
@@ -32,8 +32,8 @@ func (s *Shard) StubSweep() task.Task {
 }
 
 // sweepStubs lists the stubs before it reads the tickets, since a stub is written after its ticket's row.
-func (s *Shard) sweepStubs(ctx context.Context) error {
-	names, err := s.Stubs.Names(ctx)
+func (s Tickets) sweepStubs(ctx context.Context) error {
+	names, err := s.stubs.Names(ctx)
 	if err != nil {
 		return err
 	}
@@ -53,5 +53,5 @@ func (s *Shard) sweepStubs(ctx context.Context) error {
 	if paused || err != nil {
 		return err
 	}
-	return s.Stubs.Delete(ctx, ended)
+	return s.stubs.Delete(ctx, ended)
 }

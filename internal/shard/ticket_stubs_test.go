@@ -30,10 +30,10 @@ func TestOnlyTheStubsOfEndedTicketsAreDeleted(t *testing.T) {
 	s := p.shards[0]
 	s.Stubs = stored
 	returned := p.token()
-	must(s.TakeTicket(t.Context(), &api.TakeTicketRequest{Token: returned, Holder: p.holder, Journal: "returned"}))
-	must(s.TakeTicket(t.Context(), &api.TakeTicketRequest{Token: p.token(), Holder: p.holder, Journal: "kept"}))
-	must(s.ReturnTicket(t.Context(), &api.ReturnTicketRequest{Holder: p.holder, Enrolment: returned}))
-	sweep := s.StubSweep()
+	must(s.Jobs().TakeTicket(t.Context(), &api.TakeTicketRequest{Token: returned, Holder: p.holder, Journal: "returned"}))
+	must(s.Jobs().TakeTicket(t.Context(), &api.TakeTicketRequest{Token: p.token(), Holder: p.holder, Journal: "kept"}))
+	must(s.Jobs().ReturnTicket(t.Context(), &api.ReturnTicketRequest{Holder: p.holder, Enrolment: returned}))
+	sweep := s.Jobs().StubSweep()
 	for range 2 {
 		must(sweep.Step(t.Context()))
 	}

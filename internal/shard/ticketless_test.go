@@ -10,7 +10,7 @@ import (
 )
 
 func (s earlyShard) takeTicket() []byte {
-	return must(s.TakeTicket(s.t.Context(), &api.TakeTicketRequest{Token: numberedToken(10).String(), Holder: s.holder})).Ticket
+	return must(s.Jobs().TakeTicket(s.t.Context(), &api.TakeTicketRequest{Token: numberedToken(10).String(), Holder: s.holder})).Ticket
 }
 
 func (s earlyShard) pinning(ticket []byte) *api.PinRequest {
@@ -92,7 +92,7 @@ func TestANewLeaderClearsTheFlagForOthers(t *testing.T) {
 	s := newEarlyShard(t)
 	s.commit(catalogtest.AdmitOthers)
 	s.ship()
-	must(0, s.Start(t.Context(), 1))
+	must(0, s.Jobs().Start(t.Context(), 1))
 	if state := s.Arbiter.Committed().State(); !state.OthersMayHoldEarly() {
 		t.Error("the flag counts as clear before the earlier leader's grants are shipped")
 	}

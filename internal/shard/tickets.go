@@ -17,7 +17,7 @@ import (
 // The calls in this file run on shard 0.
 
 // TakeTicket enrols a holder for the roll calls.
-func (s *Shard) TakeTicket(ctx context.Context, req *api.TakeTicketRequest) (*api.TakeTicketResponse, error) {
+func (s Tickets) TakeTicket(ctx context.Context, req *api.TakeTicketRequest) (*api.TakeTicketResponse, error) {
 	f := newForm("enrol")
 	enrolment := f.request(req.Token, req.Holder)
 	journal := f.text("journal", req.Journal, 0, maxName) // It is no part of the fingerprint, which ReturnTicket makes too.
@@ -36,8 +36,8 @@ func (s *Shard) TakeTicket(ctx context.Context, req *api.TakeTicketRequest) (*ap
 		stub = doubt.StubOf(tx, enrolment)
 		return groupsReply(&tx.View), nil
 	})
-	if err == nil && s.Stubs != nil {
-		err = s.Stubs.Create(ctx, stub)
+	if err == nil && s.stubs != nil {
+		err = s.stubs.Create(ctx, stub)
 	}
 	if err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func (s *Shard) TakeTicket(ctx context.Context, req *api.TakeTicketRequest) (*ap
 }
 
 // ReturnTicket ends an enrolment.
-func (s *Shard) ReturnTicket(ctx context.Context, req *api.ReturnTicketRequest) (*api.ReturnTicketResponse, error) {
+func (s Tickets) ReturnTicket(ctx context.Context, req *api.ReturnTicketRequest) (*api.ReturnTicketResponse, error) {
 	if _, err := ids.ParseToken(req.Enrolment); err != nil {
 		return nil, api.Errorf(api.InvalidArgument, "enrolment: %v", err)
 	}
@@ -61,7 +61,7 @@ func (s *Shard) ReturnTicket(ctx context.Context, req *api.ReturnTicketRequest) 
 }
 
 // AnswerRollCall takes a ticket's answer, if it has one, and says whether it is called.
-func (s *Shard) AnswerRollCall(ctx context.Context, req *api.AnswerRollCallRequest) (*api.AnswerRollCallResponse, error) {
+func (s Tickets) AnswerRollCall(ctx context.Context, req *api.AnswerRollCallRequest) (*api.AnswerRollCallResponse, error) {
 	f := newForm("answer")
 	holder := field(f, "holder", req.Holder, ids.ParseHolder)
 	if f.err != nil {
@@ -98,7 +98,7 @@ func (s *Shard) AnswerRollCall(ctx context.Context, req *api.AnswerRollCallReque
 }
 
 // ReportDoubt calls the roll for a shard in doubt, and says who has yet to answer.
-func (s *Shard) ReportDoubt(ctx context.Context, req *api.ReportDoubtRequest) (*api.ReportDoubtResponse, error) {
+func (s Tickets) ReportDoubt(ctx context.Context, req *api.ReportDoubtRequest) (*api.ReportDoubtResponse, error) {
 	const named = 5
 	if err := checkListable(req.Shard); err != nil {
 		return nil, err

@@ -87,7 +87,7 @@ func (ds Deletions) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api
 		} else if err != nil {
 			return nil, err
 		}
-		_, found.Missing = ds.s.findingIn(&tx.View, tx.State, snapshot.Head)
+		_, found.Missing = lossesOf(ds.s).findingIn(&tx.View, tx.State, snapshot.Head)
 		reply := &api.GetSnapshotResponse{Snapshot: found, Chain: ds.s.layersReply(sealedLayers(tx.Chain(snapshot.Head)))}
 		found.UndeletedUnixMs = catalog.LifespanOf(&tx.View, snapshot).Undeleted
 		if snapshot.Undeletions > 0 {

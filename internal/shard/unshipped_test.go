@@ -80,7 +80,7 @@ func TestNoShardHearsOfATimeInTheTrashThatIsNotShipped(t *testing.T) {
 	token := numberedToken(3).String()
 	must(s.BeginChange(t.Context(), &api.BeginChangeRequest{Token: token}))
 	must(s.Deletions().SetTrash(t.Context(), &api.SetTrashRequest{Token: token, Namespace: "a", LeastTrashMs: 1}))
-	if !s.waitsForWhatIsUnshipped(func() { must(s.ReportUsage(t.Context(), &api.UsageReport{Shard: 1, Serial: 1})) }) {
+	if !s.waitsForWhatIsUnshipped(func() { must(s.Jobs().ReportUsage(t.Context(), &api.UsageReport{Shard: 1, Serial: 1})) }) {
 		t.Error("the setting left shard 0 before it was shipped")
 	}
 }
@@ -89,7 +89,7 @@ func TestNoShardHearsOfATimeInTheTrashThatIsNotShipped(t *testing.T) {
 func TestRetentionSparesOnceNamedSnapshotsUntilEveryShardHasABase(t *testing.T) {
 	s := newEarlyShard(t)
 	paused := func() bool {
-		return must(s.ClearSnapshots(t.Context(), &api.ClearSnapshotsRequest{Intents: []*api.Intent{{Snapshot: s.snapshot}}})).Paused != ""
+		return must(s.Jobs().ClearSnapshots(t.Context(), &api.ClearSnapshotsRequest{Intents: []*api.Intent{{Snapshot: s.snapshot}}})).Paused != ""
 	}
 	s.commit(func(tx *catalog.Tx) { tx.State.Migration = schema.Migration{From: 10} })
 	if !paused() {

@@ -105,7 +105,7 @@ func (p peers) LookUpAge(_ context.Context, req *api.LookUpAgeRequest) (*api.Sna
 		return nil, api.Errorf(api.Unavailable, "ages are not simulated")
 	}
 	asked := moment(w.step)
-	reply, err := relay(p, shardOf(req.Id), (*shard.Shard).LookUpAge, req, saying("LookUpAge %s", req.Id))
+	reply, err := relay(p, shardOf(req.Id), of((*shard.Shard).Jobs, shard.Jobs.LookUpAge), req, saying("LookUpAge %s", req.Id))
 	if err != nil {
 		w.ageChecker.unanswered[req.Id] = true
 	}

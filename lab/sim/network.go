@@ -162,7 +162,7 @@ type peers struct {
 }
 
 func (p peers) ConfirmLosses(_ context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ConfirmLosses, req, saying("ConfirmLosses %v", req.Layers))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Jobs, shard.Jobs.ConfirmLosses), req, saying("ConfirmLosses %v", req.Layers))
 }
 
 func relay[Q, R any](p peers, to ids.Shard, call func(*shard.Shard, context.Context, Q) (R, error), req Q, what func() string) (R, error) {
@@ -219,19 +219,19 @@ func (p peers) ReleaseLink(_ context.Context, req *api.ReleaseLinkRequest) (*api
 }
 
 func (p peers) ListHosts(_ context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
-	return relay(p, 0, (*shard.Shard).ListHosts, req, saying("ListHosts"))
+	return relay(p, 0, of((*shard.Shard).Jobs, shard.Jobs.ListHosts), req, saying("ListHosts"))
 }
 
 func (p peers) CountShards(_ context.Context, req *api.CountShardsRequest) (*api.CountShardsResponse, error) {
-	return relay(p, 0, (*shard.Shard).CountShards, req, saying("CountShards"))
+	return relay(p, 0, of((*shard.Shard).Jobs, shard.Jobs.CountShards), req, saying("CountShards"))
 }
 
 func (p peers) CompareLoads(_ context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
-	return relay(p, 0, (*shard.Shard).CompareLoads, req, saying("CompareLoads"))
+	return relay(p, 0, of((*shard.Shard).Jobs, shard.Jobs.CompareLoads), req, saying("CompareLoads"))
 }
 
 func (p peers) JoinShard(_ context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
-	reply, err := relay(p, 0, (*shard.Shard).JoinShard, req, saying("JoinShard %d", req.Shard))
+	reply, err := relay(p, 0, of((*shard.Shard).Jobs, shard.Jobs.JoinShard), req, saying("JoinShard %d", req.Shard))
 	p.n.w.reachIf(len(reply.GetFenced()) > 0, fencesCopied)
 	return reply, err
 }
@@ -249,13 +249,13 @@ func (p peers) ClearSnapshot(_ context.Context, req *api.Intent) (*api.IntentRes
 }
 
 func (p peers) FindLink(_ context.Context, req *api.FindLinkRequest) (*api.FindLinkResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).FindLink, req, saying("FindLink"))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Jobs, shard.Jobs.FindLink), req, saying("FindLink"))
 }
 
 func (p peers) RepeatRequests(_ context.Context, req *api.RepeatRequestsRequest) (*api.RepeatRequestsResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).RepeatRequests, req, saying("RepeatRequests"))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Jobs, shard.Jobs.RepeatRequests), req, saying("RepeatRequests"))
 }
 
 func (p peers) ReadHolders(_ context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
-	return relay(p, 0, (*shard.Shard).ReadHolders, req, saying("ReadHolders"))
+	return relay(p, 0, of((*shard.Shard).Jobs, shard.Jobs.ReadHolders), req, saying("ReadHolders"))
 }

@@ -60,6 +60,7 @@ func (c *shardHistory) isForeign() bool { return c.state().Mode == schema.ModeSu
 // and it takes the place of arbiter.Loop itself.
 type node struct {
 	*shard.Shard
+	shard.Jobs
 	shard.Names
 	shard.Deletions
 	shard.Fences
@@ -185,6 +186,7 @@ func (n *node) start() (err error) {
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
 		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
 	}
+	n.Jobs = n.Shard.Jobs()
 	if w.upgraded[id] {
 		if err := n.MigrateBeforeServing(ctx); err != nil {
 			return err

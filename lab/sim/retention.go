@@ -195,7 +195,7 @@ func (c *retentionChecker) reportUsage(n *node) (swept bool) {
 	if err != nil {
 		return false
 	}
-	reply, err := relay(peers{n: n}, 0, (*shard.Shard).ReportUsage, round.Report, saying("ReportUsage"))
+	reply, err := relay(peers{n: n}, 0, of((*shard.Shard).Jobs, shard.Jobs.ReportUsage), round.Report, saying("ReportUsage"))
 	if err != nil {
 		return false
 	}
@@ -226,11 +226,11 @@ type rulePeers struct {
 }
 
 func (p rulePeers) ReadRetention(_ context.Context, req *api.ReadRetentionRequest) (*api.ReadRetentionResponse, error) {
-	return relay(p.peers, 0, (*shard.Shard).ReadRetention, req, saying("ReadRetention"))
+	return relay(p.peers, 0, of((*shard.Shard).Jobs, shard.Jobs.ReadRetention), req, saying("ReadRetention"))
 }
 
 func (p rulePeers) ListShardSnapshots(_ context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	page, err := relay(p.peers, ids.Shard(req.Shard), (*shard.Shard).ListShardSnapshots, req, saying("ListShardSnapshots"))
+	page, err := relay(p.peers, ids.Shard(req.Shard), of((*shard.Shard).Jobs, shard.Jobs.ListShardSnapshots), req, saying("ListShardSnapshots"))
 	for _, s := range page.GetSnapshots() {
 		p.checker.saw(s)
 	}
@@ -243,13 +243,13 @@ func (p rulePeers) DeleteDue(_ context.Context, req *api.DeleteDueRequest) (*api
 			p.checker.deletionSent(id, succession.Successors)
 		}
 	}
-	return relay(p.peers, ids.Shard(req.Shard), (*shard.Shard).DeleteDue, req, saying("DeleteDue %v", req.Successions))
+	return relay(p.peers, ids.Shard(req.Shard), of((*shard.Shard).Jobs, shard.Jobs.DeleteDue), req, saying("DeleteDue %v", req.Successions))
 }
 
 func (p peers) CheckKept(_ context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).CheckKept, req, saying("CheckKept %v", req.Snapshots))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Jobs, shard.Jobs.CheckKept), req, saying("CheckKept %v", req.Snapshots))
 }
 
 func (p peers) ClearSnapshots(_ context.Context, req *api.ClearSnapshotsRequest) (*api.ClearSnapshotsResponse, error) {
-	return relay(p, 0, (*shard.Shard).ClearSnapshots, req, saying("ClearSnapshots"))
+	return relay(p, 0, of((*shard.Shard).Jobs, shard.Jobs.ClearSnapshots), req, saying("ClearSnapshots"))
 }

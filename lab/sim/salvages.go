@@ -271,9 +271,9 @@ func (w *world) resumeSalvaged(shard ids.Shard) clientCall {
 }
 
 func (p peers) DropDependents(_ context.Context, req *api.DropDependentsRequest) (*api.DropDependentsResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).DropDependents, req, saying("DropDependents"))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Jobs, shard.Jobs.DropDependents), req, saying("DropDependents"))
 }
 
 func (p peers) CountLosses(_ context.Context, req *api.CountLossesRequest) (*api.CountLossesResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).CountLosses, req, saying("CountLosses"))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Jobs, shard.Jobs.CountLosses), req, saying("CountLosses"))
 }

@@ -178,12 +178,12 @@ func (w *world) addedAgain(r *request, reply *api.AddLayersResponse, asked momen
 }
 
 func (p peers) ReportDoubt(_ context.Context, req *api.ReportDoubtRequest) (*api.ReportDoubtResponse, error) {
-	return relay(p, 0, (*shard.Shard).ReportDoubt, req, saying("ReportDoubt of shard %d in group %d", req.Shard, req.Group))
+	return relay(p, 0, of((*shard.Shard).Jobs, shard.Jobs.ReportDoubt), req, saying("ReportDoubt of shard %d in group %d", req.Shard, req.Group))
 }
 
 func (p peers) VoidLinks(_ context.Context, req *api.VoidLinksRequest) (*api.VoidLinksResponse, error) {
 	p.n.w.reach(gapsVoided)
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).VoidLinks, req, saying("VoidLinks of shard %d", req.OfShard))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Jobs, shard.Jobs.VoidLinks), req, saying("VoidLinks of shard %d", req.OfShard))
 }
 
 func (h *holder) runs() bool { return h.fenced == 0 && !h.retired }

@@ -302,5 +302,5 @@ func (p peers) DeleteUnnamedSnapshot(_ context.Context, req *api.DeleteUnnamedSn
 }
 
 func (p peers) ConfirmSuccessors(_ context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ConfirmSuccessors, req, saying("ConfirmSuccessors %v", req.Snapshots))
+	return relay(p, ids.Shard(req.Shard), of((*shard.Shard).Jobs, shard.Jobs.ConfirmSuccessors), req, saying("ConfirmSuccessors %v", req.Snapshots))
 }

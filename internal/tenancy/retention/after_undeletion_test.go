@@ -67,7 +67,7 @@ func TestANameThatWentWithItsSnapshotFillsNoQuota(t *testing.T) {
 	old, next := must(c.publish(n, "", 0, &api.PublishRequest{})).Id, must(c.publish(n, "", 0, &api.PublishRequest{})).Id
 	quota := &api.SetQuotaRequest{Token: c.token(0), Scope: &api.QuotaScope{Scope: &api.QuotaScope_Namespace{Namespace: "default"}}, Quota: &api.Quota{Names: new(int64(1))}}
 	must(c.nodes[0].BeginChange(ctx, &api.BeginChangeRequest{Token: quota.Token}))
-	must(c.nodes[0].SetQuota(ctx, quota))
+	must(c.nodes[0].Jobs().SetQuota(ctx, quota))
 	c.nodes[0].report()
 	must(c.nodes[0].SetName(ctx, &api.SetNameRequest{Token: c.token(0), Name: "base:1", Snapshot: old}))
 	c.around = func(_ *testNode, name string, call func() error) error {

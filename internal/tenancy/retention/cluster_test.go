@@ -96,7 +96,7 @@ func (n *testNode) report() {
 	for more := true; more; {
 		var round *tenants.Round
 		n.do(func(tx *catalog.Tx) { round = n.reporter.Prepare(tx.Tenants(), nil, true) })
-		reply := must(n.cluster.nodes[0].ReportUsage(context.Background(), round.Report))
+		reply := must(n.cluster.nodes[0].Jobs().ReportUsage(context.Background(), round.Report))
 		n.do(func(tx *catalog.Tx) { more = must(n.reporter.Accept(tx.Tenants(), round, reply)).More })
 	}
 }
@@ -135,7 +135,7 @@ func newTestCluster(t testing.TB, shards int) *testCluster {
 		n.do(func(tx *catalog.Tx) { registry.Join(tx, "secret", shards, c.now-window.Milliseconds()) })
 		c.nodes = append(c.nodes, n)
 	}
-	c.holder = must(c.nodes[0].RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "host", BootId: "boot"})).Holder
+	c.holder = must(c.nodes[0].Jobs().RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "host", BootId: "boot"})).Holder
 	return c
 }
 
@@ -229,27 +229,27 @@ func send[Req, Reply any](n *testNode, name string, method func(*shard.Shard, co
 }
 
 func (c *testCluster) ReadRetention(_ context.Context, req *api.ReadRetentionRequest) (*api.ReadRetentionResponse, error) {
-	return send(c.nodes[0], "ReadRetention", (*shard.Shard).ReadRetention, req)
+	return send(c.nodes[0], "ReadRetention", of((*shard.Shard).Jobs, shard.Jobs.ReadRetention), req)
 }
 
 func (c *testCluster) ListShardSnapshots(_ context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	return send(c.nodes[req.Shard], "ListShardSnapshots", (*shard.Shard).ListShardSnapshots, req)
+	return send(c.nodes[req.Shard], "ListShardSnapshots", of((*shard.Shard).Jobs, shard.Jobs.ListShardSnapshots), req)
 }
 
 func (c *testCluster) CheckKept(_ context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
-	return send(c.nodes[req.Shard], "CheckKept", (*shard.Shard).CheckKept, req)
+	return send(c.nodes[req.Shard], "CheckKept", of((*shard.Shard).Jobs, shard.Jobs.CheckKept), req)
 }
 
 func (c *testCluster) ConfirmSuccessors(_ context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
-	return send(c.nodes[req.Shard], "ConfirmSuccessors", (*shard.Shard).ConfirmSuccessors, req)
+	return send(c.nodes[req.Shard], "ConfirmSuccessors", of((*shard.Shard).Jobs, shard.Jobs.ConfirmSuccessors), req)
 }
 
 func (c *testCluster) DeleteDue(_ context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
-	return send(c.nodes[req.Shard], "DeleteDue", (*shard.Shard).DeleteDue, req)
+	return send(c.nodes[req.Shard], "DeleteDue", of((*shard.Shard).Jobs, shard.Jobs.DeleteDue), req)
 }
 
 func (c *testCluster) ClearSnapshots(_ context.Context, req *api.ClearSnapshotsRequest) (*api.ClearSnapshotsResponse, error) {
-	return send(c.nodes[0], "ClearSnapshots", (*shard.Shard).ClearSnapshots, req)
+	return send(c.nodes[0], "ClearSnapshots", of((*shard.Shard).Jobs, shard.Jobs.ClearSnapshots), req)
 }
 
 // The users' own calls between shards meet no faults.
@@ -260,20 +260,20 @@ func (c *testCluster) PinForLink(ctx context.Context, req *api.PinForLinkRequest
 }
 
 func (c *testCluster) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
-	reply, err := c.nodeOf(req.Id).LookUpAge(ctx, req)
+	reply, err := c.nodeOf(req.Id).Jobs().LookUpAge(ctx, req)
 	return reply, shard.Explain(err)
 }
 
 func (c *testCluster) ReportLosses(_ context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {
-	return send(c.nodes[req.Shard], "ReportLosses", (*shard.Shard).ReportLosses, req)
+	return send(c.nodes[req.Shard], "ReportLosses", of((*shard.Shard).Jobs, shard.Jobs.ReportLosses), req)
 }
 
 func (c *testCluster) ConfirmLosses(_ context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
-	return send(c.nodes[req.Shard], "ConfirmLosses", (*shard.Shard).ConfirmLosses, req)
+	return send(c.nodes[req.Shard], "ConfirmLosses", of((*shard.Shard).Jobs, shard.Jobs.ConfirmLosses), req)
 }
 
 func (c *testCluster) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.Snapshot, error) {
-	reply, err := c.nodeOf(req.Snapshot).CheckCopy(ctx, req)
+	reply, err := c.nodeOf(req.Snapshot).Jobs().CheckCopy(ctx, req)
 	return reply, shard.Explain(err)
 }
 

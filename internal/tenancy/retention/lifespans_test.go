@@ -136,7 +136,7 @@ func TestANamedCheckpointThatOutlivesItsSandboxDisplacesNothing(t *testing.T) {
 	named := c.pushTo(box, 0)
 	must(n.SetName(t.Context(), &api.SetNameRequest{Token: c.token(0), Name: "app:1", Snapshot: named.Id}))
 	c.deleteSandbox(box, 0)
-	must(n.SetExpiry(t.Context(), &api.SetExpiryRequest{Token: n.begun(c.token(0)), Snapshot: named.Id}))
+	must(n.Jobs().SetExpiry(t.Context(), &api.SetExpiryRequest{Token: n.begun(c.token(0)), Snapshot: named.Id}))
 	c.wantLeftBy(&api.RetentionRule{KeepLast: 1}, only, named)
 }
 
@@ -214,7 +214,7 @@ func TestAPauseDoesNotUseUpANewRulesTrial(t *testing.T) {
 	n := c.nodes[0]
 	last := c.push()
 	setRule := func() {
-		must(n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: n.begun(c.token(0)), Rule: &api.RetentionRule{KeepLast: 1}}))
+		must(n.Jobs().SetRetention(t.Context(), &api.SetRetentionRequest{Token: n.begun(c.token(0)), Rule: &api.RetentionRule{KeepLast: 1}}))
 		n.report()
 	}
 	deletesToTrash := func() bool {

@@ -44,7 +44,7 @@ func TestAShardRemembersAnotherShardsLoss(t *testing.T) {
 		"the other shard is down for long": {meanwhile: func(n *testNode) {
 			n.cluster.around = func(*testNode, string, func() error) error { return errDown }
 			for range 100 {
-				_, _ = n.LossReports().Step(t.Context())
+				_, _ = n.Jobs().LossReports().Step(t.Context())
 			}
 			n.cluster.around = nil
 		}},
@@ -53,22 +53,22 @@ func TestAShardRemembersAnotherShardsLoss(t *testing.T) {
 			n.Shard = &shard.Shard{ID: n.ID, Arbiter: n, Store: n.Store, Peers: n.Peers}
 			n.Names, n.Deletions, n.Fences = n.Shard.Names(), n.Shard.Deletions(), n.Shard.Fences()
 			n.Sandboxes = n.Shard.Sandboxes()
-			must(0, n.Start(t.Context(), 2))
+			must(0, n.Jobs().Start(t.Context(), 2))
 		}},
 		"very many layers are lost": {otherLosses: 10_000, meanwhile: func(*testNode) {}},
 	} {
 		c := newTestCluster(t, 2)
 		template, publishFork := loseATemplate(c, test.otherLosses)
-		must(c.nodes[0].LossReports().Step(t.Context()))
+		must(c.nodes[0].Jobs().LossReports().Step(t.Context()))
 		test.meanwhile(c.nodes[1])
-		must(c.nodes[1].LossReports().Step(t.Context()))
+		must(c.nodes[1].Jobs().LossReports().Step(t.Context()))
 		c.around = func(*testNode, string, func() error) error { return errDown } // so the publish cannot ask
 		if err := publishFork(); !errors.Is(err, schema.ErrMissing) {
 			t.Errorf("%s: a publish on the lost layer got %v", name, err)
 		}
 		c.around = nil
 		c.nodes[0].do(func(tx *catalog.Tx) { tx.UnmarkMissing(template) })
-		must(c.nodes[1].LossReports().Step(t.Context()))
+		must(c.nodes[1].Jobs().LossReports().Step(t.Context()))
 		if err := publishFork(); err != nil {
 			t.Errorf("%s: once the layer is back, a publish got %v", name, err)
 		}
@@ -110,9 +110,9 @@ func TestNoPublishIsConfirmedBeforeALossIsReported(t *testing.T) {
 func TestALossThatIsAcceptedHasNotEnded(t *testing.T) {
 	c := newTestCluster(t, 2)
 	_, publishFork := loseATemplate(c, 0)
-	must(c.nodes[0].LossReports().Step(t.Context()))
+	must(c.nodes[0].Jobs().LossReports().Step(t.Context()))
 	c.nodes[0].do(func(tx *catalog.Tx) { recovery.AcceptLoss(tx, recovery.FoundBefore(tx.State), nil, nil, 10) })
-	_, _ = c.nodes[1].LossReports().Step(t.Context())
+	_, _ = c.nodes[1].Jobs().LossReports().Step(t.Context())
 	if err := publishFork(); !errors.Is(err, schema.ErrMissing) {
 		t.Fatalf("a publish on a layer that has been given up got %v", err)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func (c *testCluster) JoinShard(_ context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
-	return send(c.nodes[0], "JoinShard", (*shard.Shard).JoinShard, req)
+	return send(c.nodes[0], "JoinShard", of((*shard.Shard).Jobs, shard.Jobs.JoinShard), req)
 }
 
 // The new shard never gets to report its usage, and the setting is not on the first page.
@@ -31,7 +31,7 @@ func TestANewShardKeepsTheLeastTimeInTheTrashFromItsStart(t *testing.T) {
 	n.Sandboxes = n.Shard.Sandboxes()
 	c.nodes = append(c.nodes, n)
 	n.begin()
-	must(0, n.Start(t.Context(), 2))
+	must(0, n.Jobs().Start(t.Context(), 2))
 	s := must(c.publish(n, "", 0, &api.PublishRequest{}))
 	c.remove(s)
 	if !c.isInTrash(s) {

@@ -112,7 +112,7 @@ func TestAMistakenPruneOrANewRuleCanBeUndone(t *testing.T) {
 		}
 		set := &api.SetRetentionRequest{Token: c.token(0), Rule: rule, SkipTrash: skip}
 		must(c.nodes[0].BeginChange(t.Context(), &api.BeginChangeRequest{Token: set.Token}))
-		must(c.nodes[0].SetRetention(t.Context(), set))
+		must(c.nodes[0].Jobs().SetRetention(t.Context(), set))
 		c.nodes[0].report()
 		c.nodes[1].report()
 		c.pass(api.DefaultTrash - time.Minute)

@@ -43,7 +43,7 @@ func TestClocksNeedASecondWitness(t *testing.T) {
 }
 
 func (c *testCluster) setRule(rule *api.RetentionRule) {
-	must(c.nodes[0].SetRetention(c.t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(c.token(0)), Rule: rule, SkipTrash: true}))
+	must(c.nodes[0].Jobs().SetRetention(c.t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(c.token(0)), Rule: rule, SkipTrash: true}))
 	for _, n := range c.nodes {
 		n.report()
 	}
@@ -114,7 +114,7 @@ func TestAShardThatForgotALaterExpiryDeletesNothing(t *testing.T) {
 	n := c.nodes[1]
 	s := must(c.publish(n, "", 0, &api.PublishRequest{TtlMs: 1000}))
 	old := n.rows.Copy()
-	must(n.SetExpiry(t.Context(), &api.SetExpiryRequest{Token: n.begun(c.token(0)), Snapshot: s.Id}))
+	must(n.Jobs().SetExpiry(t.Context(), &api.SetExpiryRequest{Token: n.begun(c.token(0)), Snapshot: s.Id}))
 	n.salvage(old, 1)
 	c.pass(time.Minute)
 	_, err := c.worker(n, DefaultSizes).Expire(t.Context(), expiry.Position{})

@@ -24,7 +24,7 @@ func TestNoLateSettingIsExecuted(t *testing.T) {
 			if mistaken {
 				req.Rule = &api.RetentionRule{OlderThanMs: 1}
 			}
-			_, err := first.SetRetention(t.Context(), req)
+			_, err := first.Jobs().SetRetention(t.Context(), req)
 			return err
 		},
 		"expiry": func(token string, mistaken bool) error {
@@ -32,7 +32,7 @@ func TestNoLateSettingIsExecuted(t *testing.T) {
 			if mistaken {
 				req.TtlMs = 1
 			}
-			_, err := c.nodes[1].SetExpiry(t.Context(), req)
+			_, err := c.nodes[1].Jobs().SetExpiry(t.Context(), req)
 			return err
 		},
 		"name": func(token string, mistaken bool) error {
@@ -48,7 +48,7 @@ func TestNoLateSettingIsExecuted(t *testing.T) {
 			if mistaken {
 				req.Quota.Snapshots = new(int64(0))
 			}
-			_, err := first.SetQuota(t.Context(), req)
+			_, err := first.Jobs().SetQuota(t.Context(), req)
 			return err
 		},
 	}
@@ -90,7 +90,7 @@ func TestNoClockLetsABegunChangeUndoALaterOne(t *testing.T) {
 	c := newTestCluster(t, 1)
 	n := c.nodes[0]
 	set := func(token string, rule *api.RetentionRule) error {
-		_, err := n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token), Rule: rule})
+		_, err := n.Jobs().SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token), Rule: rule})
 		return err
 	}
 	wait := func(d time.Duration) {
@@ -132,7 +132,7 @@ func TestAFastClockBlocksNoCorrection(t *testing.T) {
 	for _, skew := range []int64{0, -30 * 60_000} {
 		c := newTestCluster(t, 1)
 		set := func(token string, rule *api.RetentionRule) error {
-			_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token), Rule: rule})
+			_, err := c.nodes[0].Jobs().SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token), Rule: rule})
 			return err
 		}
 		mistake := &api.RetentionRule{OlderThanMs: 1}
@@ -166,9 +166,9 @@ func TestAnOldTokenThatIsBegunLateUndoesNothing(t *testing.T) {
 	n := c.nodes[0]
 	old := c.token(0)
 	c.pass(time.Millisecond)
-	must(n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.begin(0, false)}))
+	must(n.Jobs().SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.begin(0, false)}))
 	must(n.BeginChange(t.Context(), &api.BeginChangeRequest{Token: old}))
-	_, err := n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: old, Rule: &api.RetentionRule{OlderThanMs: 1}})
+	_, err := n.Jobs().SetRetention(t.Context(), &api.SetRetentionRequest{Token: old, Rule: &api.RetentionRule{OlderThanMs: 1}})
 	if api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
 		t.Fatalf("the old token got %v", err)
 	}
@@ -178,7 +178,7 @@ func TestAnOldTokenThatIsBegunLateUndoesNothing(t *testing.T) {
 func TestASlowNodeExecutesNoLateSetting(t *testing.T) {
 	c := newTestCluster(t, 1)
 	set := func(token string) error {
-		_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token)})
+		_, err := c.nodes[0].Jobs().SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token)})
 		return err
 	}
 	must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{})) // a host confirms the node's clock
@@ -197,7 +197,7 @@ func TestALateSettingFromAFastClockUndoesNothing(t *testing.T) {
 	const fastBy = 30_000
 	c := newTestCluster(t, 1)
 	set := func(token string, rule *api.RetentionRule) error {
-		_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token), Rule: rule})
+		_, err := c.nodes[0].Jobs().SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token), Rule: rule})
 		return err
 	}
 	late := c.token(fastBy)
@@ -259,9 +259,9 @@ func TestASettingThatWasNotBegunOverwritesNothing(t *testing.T) {
 		}
 	}
 	everyNamespace := &api.QuotaScope{Scope: &api.QuotaScope_Namespace{}}
-	wantRefused(n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.token(30_000), Rule: &api.RetentionRule{OlderThanMs: 1}}))
-	wantRefused(n.SetExpiry(t.Context(), &api.SetExpiryRequest{Token: c.token(0), Snapshot: s.Id, TtlMs: 1}))
-	wantRefused(n.SetQuota(t.Context(), &api.SetQuotaRequest{Token: c.token(0), Scope: everyNamespace, Quota: &api.Quota{}}))
+	wantRefused(n.Jobs().SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.token(30_000), Rule: &api.RetentionRule{OlderThanMs: 1}}))
+	wantRefused(n.Jobs().SetExpiry(t.Context(), &api.SetExpiryRequest{Token: c.token(0), Snapshot: s.Id, TtlMs: 1}))
+	wantRefused(n.Jobs().SetQuota(t.Context(), &api.SetQuotaRequest{Token: c.token(0), Scope: everyNamespace, Quota: &api.Quota{}}))
 	wantRefused(n.SetName(t.Context(), &api.SetNameRequest{Token: c.token(0), Name: "app:latest", Snapshot: other.Id}))
 	wantRefused(n.SetName(t.Context(), &api.SetNameRequest{Token: c.token(0), Name: "app:latest"}))
 	must(n.SetName(t.Context(), &api.SetNameRequest{Token: c.token(0), Name: "app:latest", Expected: &s.Id}))

@@ -154,7 +154,7 @@ func (s *simulation) setExpiry(k *known) {
 	if s.chance(60) {
 		req.TtlMs, expires = s.ttl()
 	}
-	if _, err := s.nodeOf(k.Id).SetExpiry(s.t.Context(), req); err == nil {
+	if _, err := s.nodeOf(k.Id).Jobs().SetExpiry(s.t.Context(), req); err == nil {
 		k.expires = expires
 		s.update(k)
 	}
@@ -212,7 +212,7 @@ func (s *simulation) setRule() {
 	if rule.KeepLast == 0 && rule.OlderThanMs == 0 || s.chance(15) {
 		rule = nil
 	}
-	if _, err := s.nodes[0].SetRetention(s.t.Context(), &api.SetRetentionRequest{Token: s.nodes[0].begun(s.token(0)), Rule: rule}); err != nil {
+	if _, err := s.nodes[0].Jobs().SetRetention(s.t.Context(), &api.SetRetentionRequest{Token: s.nodes[0].begun(s.token(0)), Rule: rule}); err != nil {
 		return
 	}
 	s.rules = append(s.rules, rule)

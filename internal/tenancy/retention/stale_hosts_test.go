@@ -149,7 +149,7 @@ func TestAScriptDoesNotBeginAgainWithANewHold(t *testing.T) {
 			}
 			c.pass(time.Second)
 			must(n.Release(ctx, &api.ReleaseRequest{Hold: stale.baseBy}))
-			stale.holder = must(n.RegisterHost(ctx, &api.RegisterHostRequest{Host: host, BootId: "boot"})).Holder
+			stale.holder = must(n.Jobs().RegisterHost(ctx, &api.RegisterHostRequest{Host: host, BootId: "boot"})).Holder
 			pin := &api.PinRequest{Token: c.token(0), Holder: stale.holder, Target: &api.PinRequest_Layer{Layer: stale.base}}
 			stale.baseBy = must(n.Pin(ctx, pin)).Hold.Id
 			stale.saveOn(n, false)

@@ -113,9 +113,9 @@ func TestADeletionWithNoCountNeverUndoesAnUndeletion(t *testing.T) {
 func TestAWorkerWithNoTrashAppliesNoNewRule(t *testing.T) {
 	c := newTestCluster(t, 1)
 	n := c.nodes[0]
-	must(n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: n.begun(c.token(0)), Rule: &api.RetentionRule{KeepLast: 1}}))
+	must(n.Jobs().SetRetention(t.Context(), &api.SetRetentionRequest{Token: n.begun(c.token(0)), Rule: &api.RetentionRule{KeepLast: 1}}))
 	isPaused := func(hasTrash bool) bool {
-		return must(n.ReadRetention(t.Context(), &api.ReadRetentionRequest{HasTrash: hasTrash})).Paused != ""
+		return must(n.Jobs().ReadRetention(t.Context(), &api.ReadRetentionRequest{HasTrash: hasTrash})).Paused != ""
 	}
 	if !isPaused(false) || isPaused(true) {
 		t.Error("a new rule should be paused for just the workers with no trash")

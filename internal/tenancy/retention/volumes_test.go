@@ -95,7 +95,7 @@ type testVolume struct {
 func (c *testCluster) openWith(agent agent, host string, skew int64, snapshot *api.Snapshot) *testVolume {
 	c.pass(time.Second)
 	ctx := c.t.Context()
-	holder := must(c.nodes[0].RegisterHost(ctx, &api.RegisterHostRequest{Host: host, BootId: "boot"})).Holder
+	holder := must(c.nodes[0].Jobs().RegisterHost(ctx, &api.RegisterHostRequest{Host: host, BootId: "boot"})).Holder
 	pin := &api.PinRequest{Token: c.token(skew), Holder: holder, Target: &api.PinRequest_Snapshot{Snapshot: snapshot.Id}}
 	pinned := must(c.nodeOf(snapshot.Id).Pin(ctx, pin))
 	return &testVolume{
