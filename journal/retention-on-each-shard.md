@@ -25,7 +25,11 @@ And each batch of 128 checks asked the shard of every template in its chains, on
 ## What it costs
 
 **A rule that keeps up reads more.** With *m* checkpoints due in a sandbox, keep-last-*N* reads *m* + *N* − 1 of them, and a sandbox that is deleted before a pass is never read.
-The slow worker had both of those savings. The benchmark sets `retention_rest` to a second, and so has few of them now.
+The slow worker had both of those savings. With the benchmark's `retention_rest` of a second, sixty nodes at 80,000 references a second made 50,000 to 59,000 GETs a second, where they had made 38,000.
+
+That second was never what users run, and the default of a minute could not have met the limit of 60 s. So the passes over sandboxes now come at a sixth of `retention_rest`, and the benchmark uses the default.
+On one busy machine, with 200 sandboxes at 800 references a second, the GETs of layers for a reference fell from 0.96 to 0.59, of which the load's own reads are a part. Reclamation's p99 rose from 6.3 to 10.6 s. That is one run each.
+Shards take turns within those ten seconds. A pause that grows with the store's lateness was not built: a slow pass already finds more due in the next, and the GETs fell to 30,000 by themselves when that cluster became late.
 
 ## Gathering the DELETEs
 
@@ -35,4 +39,5 @@ A batch now takes the parents that are ready together with the queue's next entr
 One bucket, a lone chain and a purge wait for nothing. On a busy shard with twenty buckets, a chain of 60 takes up to 12 s.
 
 With a stepped clock, twenty buckets and a chain of five dying every 10 ms, 1,001 layers took 1,001 requests without the wait, and 301 with it.
+On sixty machines with 28 buckets, the first twenty seconds at 80,000 references a second had 6,000 to 7,000 DELETE requests a second. The run before had 18,000, with 20 buckets. The two are no pair.
 The first version also made one bucket wait 10 ms. That gained nothing, and made a test depend on the time.

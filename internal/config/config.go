@@ -184,7 +184,7 @@ type Collector struct {
 	MarkRest time.Duration `toml:"mark_rest"`
 	// ReconcileRest is the pause between two scans of the bucket. The pace of a scan is in proportion to it.
 	ReconcileRest time.Duration `toml:"reconcile_rest"`
-	// RetentionRest is the least pause between two passes over the retention rules.
+	// RetentionRest is the least pause between two passes over the retention rules. Those over sandboxes are up to six times as frequent.
 	RetentionRest time.Duration `toml:"retention_rest,omitzero"`
 	// ScrubLayers is how many layers each shard checks per second by reading the ends of their
 	// objects. ScrubMiB is how many MiB per second it reads to check whole layers. 0 turns either

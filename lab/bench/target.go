@@ -123,9 +123,6 @@ func (o Options) configure(c *config.Node) {
 	if o.LargeBucket {
 		c.Collector.ReconcileRest = 0
 	}
-	if o.Workload.Sandboxes > 0 {
-		c.Collector.RetentionRest = time.Second
-	}
 	if !o.Workload.Collector {
 		const never = 1000 * time.Hour
 		c.Collector.MarkRest = never

@@ -44,7 +44,7 @@ func (w *Worker) keepApplyingToSandboxes(ctx context.Context) {
 	places := semaphore.NewWeighted(lanesAtOnce)
 	var running sync.WaitGroup
 	defer running.Wait()
-	for interval := w.Interval / 10; clock.Sleep(ctx, interval); interval = w.Interval {
+	for pass := 0; clock.Sleep(ctx, w.pauseBeforeSandboxes(pass)); pass++ {
 		watches, now, failure := w.sandboxWatches(ctx)
 		cluster := newPatientCluster(w.Cluster)
 		for _, m := range watches {
@@ -63,6 +63,20 @@ func (w *Worker) keepApplyingToSandboxes(ctx context.Context) {
 		}
 		w.note(ctx, "retention of checkpoints", failure)
 	}
+}
+
+// pauseBeforeSandboxes is shorter than Interval, since a pass that finds nothing calls no shard. It is long enough
+// that the checkpoints of a busy sandbox go together, and share the reading of those that are kept.
+func (w *Worker) pauseBeforeSandboxes(pass int) time.Duration {
+	const passesInAnInterval, turns, stride = 6, 64, 39
+	usual := max(w.Interval/passesInAnInterval, min(w.Interval, time.Second))
+	switch pass {
+	case 0: // A shard that often changes its leader would otherwise never have one.
+		return usual / 10
+	case 1: // Shards that have started together must not all read from the store at the same moments.
+		return usual * time.Duration(1+int(w.Shard)*stride%turns) / turns
+	}
+	return usual
 }
 
 // sandboxWatches returns a watch for each namespace that has a rule, and snapshots on this shard. It also returns a time that has been reached.
@@ -96,9 +110,7 @@ func (w *Worker) applyToSandboxes(ctx context.Context, cluster Cluster, m *sandb
 	p := w.newPass(cluster, m.namespace, &m.watch)
 	p.wasEverNamed = w.wasEverNamed
 	err = w.lookAtSandboxes(ctx, p, m, now)
-	if pause := w.pauseAfter(time.Since(began), p.took); pause > w.Interval {
-		m.notBefore = time.Now().Add(pause)
-	}
+	m.notBefore = time.Now().Add(restFromListing(time.Since(began), p.took))
 	if err := p.outcome(err); err != nil {
 		return fmt.Errorf("the namespace %q: %w", m.namespace, err)
 	}

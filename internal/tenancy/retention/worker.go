@@ -35,7 +35,7 @@ type Worker struct {
 	Now     func(context.Context) (int64, error) // see Clocks
 	Sizes   Sizes
 	// Interval is the least time between two passes over the rules, and between two looks at
-	// expired snapshots that were spared for their names.
+	// expired snapshots that were spared for their names. The passes over sandboxes are more frequent.
 	Interval    time.Duration
 	TokenWindow time.Duration
 	Log         *slog.Logger
@@ -154,9 +154,13 @@ func (w *Worker) keepApplyingRules(ctx context.Context) {
 	}
 }
 
-// pauseAfter counts the time that a pass has spent on checks and deletions as part of its pause from listing.
 func (w *Worker) pauseAfter(took, listed time.Duration) time.Duration {
-	return max(w.Interval, min(pauseFactor*listed-(took-listed), longestInterval))
+	return max(w.Interval, restFromListing(took, listed))
+}
+
+// restFromListing counts the time that a pass has spent on checks and deletions as part of its pause from listing.
+func restFromListing(took, listed time.Duration) time.Duration {
+	return min(pauseFactor*listed-(took-listed), longestInterval)
 }
 
 // ApplyRules makes one pass over this shard's sandboxes, and one over each of its namespaces that has a rule.
