@@ -74,6 +74,11 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	return a.prepareQEMU(ctx, v, req)
+}
+
+// prepareQEMU needs the lock of the volume's name.
+func (a *agent) prepareQEMU(ctx context.Context, v *volume.Volume, req *api.PrepareQemuRequest) (_ *api.PrepareQemuResponse, err error) {
 	image := v.Mapped()
 	if image == nil {
 		return nil, api.Errorf(api.InvalidArgument, "volume %s has no memory file", req.Name)

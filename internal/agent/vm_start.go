@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -21,10 +20,12 @@ import (
 type starter struct {
 	a         *agent
 	processes machine.Processes
+	opener    vmm.SharedOpener
 }
 
 func newStarter(a *agent) *starter {
 	s := &starter{a: a, processes: machine.Processes{Dir: filepath.Join(a.State, "machines")}}
+	s.opener.Command = []string{"/proc/self/exe", "volume", "shared-qemu-opener"}
 	if a.UseLauncher {
 		s.processes.Launcher = machine.LauncherSocket(a.State)
 	}
@@ -77,15 +78,15 @@ func (s *starter) launch(ctx context.Context, req *api.StartVmRequest, m *machin
 	if err := s.checkStartable(ctx, v, m, req.Force); err != nil {
 		return nil, started, err
 	}
-	wrapper, command, err := s.command(v, m, req.Force)
-	if err != nil {
+	admit := func(running int) error { return m.Admit(v.Mapped().Size(), running) }
+	if err := a.vms.Admit(m.Name, admit); err != nil { // so that a refusal does not leave the volume prepared for QEMU
 		return nil, started, err
 	}
 	started = vm.Started{Machine: m.Name, Resumes: v.File(vmm.StateFile) != nil, Forced: req.Force}
-	err = s.processes.Start(machine.Launch{ID: v.ID(), Path: a.path(v), Files: m.Files, Wrapper: wrapper, Command: command, Record: func(p vmm.Process) error {
+	err = s.spawn(ctx, v, m, req.Force, func(p vmm.Process) error {
 		started.Process = p
-		return a.vms.AddStarted(v, started, func(running int) error { return m.Admit(v.Mapped().Size(), running) })
-	}})
+		return a.vms.AddStarted(v, started, admit)
+	})
 	return v, started, err
 }
 
@@ -121,20 +122,6 @@ func (s *starter) checkStartable(ctx context.Context, v *volume.Volume, m *machi
 		return nil
 	}
 	return checkResumable(ctx, v, "", force) // The VMM's release is checked once it is known.
-}
-
-func (s *starter) command(v *volume.Volume, m *machine.Machine, force bool) (wrapper, command []string, _ error) {
-	if m.VMM == machine.QEMU {
-		return []string{"volume", "qemu", "--agent", s.a.State, fmt.Sprint("--id=", v.ID()), fmt.Sprint("--force=", force), "--", v.Name()}, m.Command, nil
-	}
-	socket := s.processes.Socket(v.ID())
-	if excess := len(socket) - MaxSocketPath; excess > 0 {
-		return nil, nil, fmt.Errorf("a socket does not fit in %s; give the agent a --state that is %d characters shorter", s.a.State, excess)
-	}
-	if !m.Unconfined {
-		wrapper = slices.Concat([]string{"volume", "confine"}, s.processes.Places(v.ID(), s.a.path(v)), m.Writable, []string{"--"})
-	}
-	return wrapper, slices.Concat(m.Command, []string{"--api-sock", socket}), nil
 }
 
 // bringUp waits until a new VMM runs its VM. If it never will, it is killed, and the call may be repeated.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/machine"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -218,6 +220,42 @@ func TestAStartThatIsCutShortLeavesOneVM(t *testing.T) {
 		h.volume("stop", name)
 		w.check(h.closeIfSaved(name)) // a second VMM would still be using it
 	}
+}
+
+func TestAStartedVMNeedsNoProcessOfItsOwnBesideIt(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--machines", w.listMachines()).endVMs()
+	start := func(name string) vmm.Process {
+		h.create(name, smallVM)
+		h.wantStart(name, false)
+		h.wantAnswer(name, "", "#", "1")
+		return h.startedVMM(name)
+	}
+	first, second := start("first"), start("second")
+	server := int(h.Status().ServerPid)
+	processes, err := procfs.AllProcs()
+	w.check(err)
+	var others []vmm.Process
+	for _, p := range processes {
+		stat, _ := p.Stat() // it may have exited
+		if stat.PPID == first.PID || stat.PPID == second.PID {
+			t.Errorf("a VMM has the child %s", stat.Comm)
+		}
+		if line, _ := p.CmdLine(); stat.PPID == server && slices.Contains(line, "shared-qemu-opener") {
+			opener, err := vmm.Identify(p.PID)
+			w.check(err)
+			others = append(others, opener)
+		}
+	}
+	if len(others) > 1 { // A QEMU from 8.2 on needs none.
+		t.Errorf("two VMs have %d openers", len(others))
+	}
+	for _, opener := range others {
+		w.check(machine.Kill(opener, false))
+		w.check(machine.AwaitExit(w.ctx, opener))
+	}
+	start("third")
+	h.wantAnswer("first", "", "#", "2")
 }
 
 func TestAStartIsRefusedWithItsReason(t *testing.T) {

@@ -25,6 +25,15 @@ var qemuOpener = &cobra.Command{
 	},
 }
 
+// sharedQEMUOpener is qemuOpener for all QEMUs that one server of the agent starts.
+var sharedQEMUOpener = &cobra.Command{
+	Use:    "shared-qemu-opener",
+	Short:  "Open memory files for the QEMUs that the agent starts",
+	Hidden: true,
+	Args:   cobra.NoArgs,
+	RunE:   func(*cobra.Command, []string) error { return vmm.RunSharedOpener() },
+}
+
 func init() {
 	req := &api.PrepareQemuRequest{}
 	cmd := &cobra.Command{
@@ -53,7 +62,8 @@ memory file sets the size. docs/how-to/qemu.md is the guide.`,
 			return err
 		}
 		req.Name = args[0]
-		req.Version, err = vmm.RememberedQEMUVersion(ctx, program)
+		cache, _ := os.UserCacheDir() // without one, QEMU is asked each time
+		req.Version, err = vmm.RememberedQEMUVersion(exec.CommandContext(ctx, program), cache)
 		if err != nil {
 			return err
 		}
@@ -73,7 +83,7 @@ memory file sets the size. docs/how-to/qemu.md is the guide.`,
 		return launch.Exec(program, args[2:])
 	})
 	qemuOpener.Flags().String("balloon", "", "which pages QEMU's balloon may free")
-	volumeGroup.AddCommand(cmd, qemuOpener)
+	volumeGroup.AddCommand(cmd, qemuOpener, sharedQEMUOpener)
 }
 
 // reserveForQEMU is PrepareQemu, and also returns a lock that keeps other QEMUs off the volume.

@@ -13,7 +13,7 @@ import (
 
 func init() { volumeGroup.AddCommand(volumeStart(), volumeAsk(), volumeStop(), volumeConfine) }
 
-// volumeConfine is the process through which the agent runs a Firecracker. Unlike the agent's server, it may wait for the mount.
+// volumeConfine is the process through which the agent has a launcher run a Firecracker.
 var volumeConfine = &cobra.Command{
 	Use:    "confine PATH... -- PROGRAM [ARGUMENT]...",
 	Short:  "Run a program that can write only beneath some paths",

@@ -2,8 +2,12 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -13,6 +17,13 @@ import (
 
 // branch forks a running VM after each turn of its work, and then rolls it back. It times the first answers, beside as many VMs on local files.
 func (b *bench) branch(ctx context.Context) error {
+	command, _ := json.Marshal(append([]string{guest.QEMU}, guest.Machine(guest.Options{Image: b.Image, KernelFlags: b.KernelFlags, Disk: "format=raw,file=disk"})...))
+	machines := filepath.Join(b.Dir, "machines.toml")
+	if err := os.WriteFile(machines, fmt.Appendf(nil, "[guest]\nvmm = 'qemu'\ncommand = %s\n", command), 0o600); err != nil {
+		return err
+	}
+	defer func(flags []string) { b.AgentFlags = flags }(b.AgentFlags)
+	b.AgentFlags = append(slices.Clip(b.AgentFlags), "--machines", machines)
 	return b.OnNewHost(ctx, func(h *testbed.Host) error {
 		vm, err := h.Run(ctx, volume, b.snapshot)
 		for round := 0; round < b.rounds && err == nil; round++ {
@@ -30,28 +41,46 @@ func (b *bench) branchRound(ctx context.Context, h *testbed.Host, vm *guest.VM, 
 		request.Children = append(request.Children, &api.Fork{Name: names[i]})
 	}
 	var forked *api.ForkVolumeResponse
-	var onHost, throughBucket float64
-	err := inTurn(round, func() (err error) {
-		onHost, err = b.timeForks(ctx, h, vm, names, func() (err error) {
-			start := time.Now()
-			forked, err = h.Agent.ForkVolume(ctx, request)
-			b.results.add("fork, the call ms", time.Since(start).Seconds()*1000)
+	fork := func() (err error) {
+		start := time.Now()
+		forked, err = h.Agent.ForkVolume(ctx, request)
+		b.results.add("fork, the call ms", time.Since(start).Seconds()*1000)
+		return err
+	}
+	launched := func(i int) (child, error) { return startChild(h.StartVM(ctx, names[i])) }
+	started := func(i int) (child, error) {
+		_, err := h.Agent.StartVm(ctx, &api.StartVmRequest{Name: names[i], Machine: "guest"})
+		return child{kill: func() {}, ask: func(question string) error { // The volume's close kills it.
+			_, err := h.Agent.AskVm(ctx, &api.AskVmRequest{Name: names[i], Question: strings.TrimPrefix(question, "ping")})
 			return err
-		})
-		return err
-	}, func() (err error) {
-		throughBucket, err = b.timeForks(ctx, h, vm, names, func() error { return checkpointAndOpen(ctx, h, names) })
-		return err
-	})
-	if err != nil {
-		return nil, err
+		}}, err
+	}
+	ways := []struct {
+		name    string
+		fork    func() error
+		start   func(int) (child, error)
+		seconds float64
+	}{
+		{name: "forks that the agent starts", fork: fork, start: started},
+		{name: "forks with volume qemu", fork: fork, start: launched},
+		{name: "a checkpoint and opens", fork: func() error { return checkpointAndOpen(ctx, h, names) }, start: launched},
+	}
+	for i := range ways {
+		way := &ways[(round+i)%len(ways)]
+		var err error
+		if way.seconds, err = b.timeForks(ctx, h, vm, names, way.fork, way.start); err != nil {
+			return nil, err
+		}
 	}
 	local, err := b.timeLocalForks(ctx, h, forked.Capture)
 	if err != nil {
 		return nil, err
 	}
-	b.addPair(fmt.Sprint(len(names), " forks' first answer"), local, onHost)
-	b.results.add("the same by a checkpoint and opens, ratio", throughBucket/local)
+	b.results.add("local files, first answer s", local)
+	for _, way := range ways {
+		b.results.add(way.name+", first answer s", way.seconds)
+		b.results.add(way.name+", ratio", way.seconds/local)
+	}
 
 	start := time.Now()
 	_, err = h.Agent.RollBackVolume(ctx, &api.RollBackVolumeRequest{Name: volume, To: &api.RollBackVolumeRequest_Capture{Capture: forked.Capture.Token}})
@@ -82,15 +111,15 @@ func checkpointAndOpen(ctx context.Context, h *testbed.Host, names []string) err
 }
 
 // timeForks has the VM work, and returns the seconds from the call of fork until the median child has answered. It closes the children.
-func (b *bench) timeForks(ctx context.Context, h *testbed.Host, vm *guest.VM, names []string, fork func() error) (float64, error) {
+func (b *bench) timeForks(ctx context.Context, h *testbed.Host, vm *guest.VM, names []string, fork func() error, start func(int) (child, error)) (float64, error) {
 	if _, err := vm.Ask("work", b.nextSeed()); err != nil {
 		return 0, err
 	}
-	start := time.Now()
+	began := time.Now()
 	if err := fork(); err != nil {
 		return 0, err
 	}
-	median, err := timeAnswers(start, len(names), func(i int) (*guest.VM, error) { return h.StartVM(ctx, names[i]) })
+	median, err := timeAnswers(began, len(names), start)
 	if err != nil {
 		return 0, err
 	}
@@ -117,22 +146,44 @@ func (b *bench) timeLocalForks(ctx context.Context, h *testbed.Host, capture *ap
 			return 0, err
 		}
 	}
-	return timeAnswers(time.Now(), len(starters), func(i int) (*guest.VM, error) { return starters[i]() })
+	return timeAnswers(time.Now(), len(starters), func(i int) (child, error) { return startChild(starters[i]()) })
+}
+
+// A child is a VM that is being timed.
+type child struct {
+	ask  func(function string) error
+	kill func()
+}
+
+func startChild(vm *guest.VM, err error) (child, error) {
+	if err != nil {
+		return child{}, err
+	}
+	return child{kill: vm.Kill, ask: func(function string) error {
+		_, err := vm.Ask(function)
+		return err
+	}}, nil
 }
 
 // timeAnswers starts some VMs at once, and returns the median time of their first answers. One of them then checks its memory and its disk.
-func timeAnswers(since time.Time, count int, start func(i int) (*guest.VM, error)) (float64, error) {
-	vms, seconds := make([]*guest.VM, count), make([]float64, count)
-	defer killAll(vms)
+func timeAnswers(since time.Time, count int, start func(i int) (child, error)) (float64, error) {
+	vms, seconds := make([]child, count), make([]float64, count)
+	defer func() {
+		for _, vm := range vms {
+			if vm.kill != nil {
+				vm.kill()
+			}
+		}
+	}()
 	err := atOnce(count, count, func(i int) (err error) {
 		if vms[i], err = start(i); err == nil {
-			_, err = vms[i].Ask("ping")
+			err = vms[i].ask("ping")
 		}
 		seconds[i] = time.Since(since).Seconds()
 		return err
 	})
 	if err == nil {
-		_, err = vms[0].Ask("check")
+		err = vms[0].ask("check")
 	}
 	slices.Sort(seconds)
 	return seconds[count/2], err

@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -55,8 +56,8 @@ type VM struct {
 	said []string // all else that QEMU and the guest have printed
 }
 
-// machine returns QEMU's arguments for the guest's hardware, apart from its memory.
-func machine(o Options) []string {
+// Machine returns QEMU's arguments for the guest's hardware, apart from its memory.
+func Machine(o Options) []string {
 	// Under emulation on a busy machine, the kernel must not judge its own clocks.
 	clocks := "nowatchdog no_timer_check tsc=reliable tsc_early_khz=" + hostKilohertz()
 	return []string{
@@ -64,7 +65,6 @@ func machine(o Options) []string {
 		"-kernel", filepath.Join(o.Image, "kernel"), "-initrd", filepath.Join(o.Image, "initrd"),
 		"-append", "console=ttyS0 loglevel=1 panic=-1 init_on_free=1 " + clocks + " " + o.KernelFlags,
 		"-drive", "id=disk,if=none," + o.Disk, "-device", "virtio-blk-device,drive=disk",
-		"-chardev", "socket,id=monitor,fd=3", "-mon", "chardev=monitor,mode=control",
 	}
 }
 
@@ -111,7 +111,8 @@ func Start(ctx context.Context, o Options) (*VM, error) {
 		return nil, err
 	}
 	v := &VM{answers: make(chan string, 1)}
-	v.cmd = exec.CommandContext(ctx, o.Command[0], append(o.Command[1:len(o.Command):len(o.Command)], machine(o)...)...)
+	monitor := []string{"-chardev", "socket,id=monitor,fd=3", "-mon", "chardev=monitor,mode=control"}
+	v.cmd = exec.CommandContext(ctx, o.Command[0], slices.Concat(o.Command[1:], Machine(o), monitor)...)
 	v.cmd.Env = append(os.Environ(), o.Env...)
 	v.cmd.ExtraFiles = []*os.File{theirs, o.State}
 	v.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -42,7 +42,7 @@ type Machine struct {
 	Config    firecracker.Config `toml:"config"`
 	MaxMemory string             `toml:"max_memory"`
 	MaxVMs    int                `toml:"max_vms"`
-	// Writable has more paths beneath which a Firecracker may write; see ExecConfined.
+	// Writable has more paths beneath which a Firecracker may write; see Confine.
 	Writable []string `toml:"writable"`
 	// Unconfined lets a Firecracker write anywhere.
 	//

@@ -46,6 +46,9 @@ func TestAListWithAMistakeSaysWhich(t *testing.T) {
 func startScript(t *testing.T, script string, recorded error) (*Processes, vmm.Process) {
 	p := &Processes{Dir: t.TempDir()}
 	var process vmm.Process
+	if err := p.Prepare(1, "", nil); err != nil {
+		t.Fatal(err)
+	}
 	err := p.Start(Launch{ID: 1, Command: []string{"/bin/sh", "-c", script}, Record: func(started vmm.Process) error {
 		process = started
 		return recorded

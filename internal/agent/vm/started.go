@@ -25,29 +25,37 @@ var thisBoot = sync.OnceValue(kvfile.BootID)
 // IsAlive reports whether there is such a VMM, and it has yet to exit.
 func (s Started) IsAlive() bool { return s.Boot == thisBoot() && s.Process.HasThreads() }
 
-// AddStarted records a new VMM, unless admit refuses it. That is told how many of the same machine are alive.
+// AddStarted records a new VMM, unless Admit refuses it.
 func (r *Records) AddStarted(v *volume.Volume, started Started, admit func(running int) error) error {
 	r.attaching.Lock()
 	defer r.attaching.Unlock()
+	if err := r.Admit(started.Machine, admit); err != nil {
+		return err
+	}
+	started.Boot = thisBoot()
+	return r.Update(v, func(record *Record) { record.Started = started })
+}
+
+// Admit returns what admit says to the number of a machine's VMMs that are alive. It must refuse no number below one that it allows.
+func (r *Records) Admit(machine string, admit func(running int) error) error {
 	var alike []Started
 	r.mu.Lock()
 	for _, record := range r.all {
-		if record.Started.Machine == started.Machine {
+		if record.Started.Machine == machine {
 			alike = append(alike, record.Started)
 		}
 	}
 	r.mu.Unlock()
+	if admit(len(alike)) == nil { // This spares most starts a look at each process.
+		return nil
+	}
 	running := 0
 	for _, other := range alike {
 		if other.IsAlive() {
 			running++
 		}
 	}
-	if err := admit(running); err != nil {
-		return err
-	}
-	started.Boot = thisBoot()
-	return r.Update(v, func(record *Record) { record.Started = started })
+	return admit(running)
 }
 
 // DefaultSocket returns the socket of the VMM that a checkpoint captures if it names none.

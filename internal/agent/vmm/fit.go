@@ -66,7 +66,14 @@ func Describe(vmm string) (Description, error) {
 
 // QEMUVersion asks a QEMU program for its version.
 func QEMUVersion(ctx context.Context, program string) (string, error) {
-	output, err := exec.CommandContext(ctx, program, "-version").Output()
+	return askVersion(exec.CommandContext(ctx, program))
+}
+
+// askVersion is given a command with no arguments.
+func askVersion(qemu *exec.Cmd) (string, error) {
+	program := qemu.Args[0]
+	qemu.Args = append(qemu.Args, "-version")
+	output, err := qemu.Output()
 	if err != nil {
 		return "", fmt.Errorf("%s -version: %w", program, err)
 	}

@@ -83,10 +83,39 @@ func (l Launch) Arguments(stateFD int) []string {
 	return append(arguments, "-incoming", fmt.Sprintf("fd:%d", stateFD))
 }
 
+// InheritsState reports whether QEMU needs a descriptor of State.
+func (l Launch) InheritsState() bool { return l.State != "" && !l.opensState() }
+
+// CommandLine returns all arguments of a QEMU whose machine the given ones describe. Call it after Filter.
+func (l Launch) CommandLine(program string, arguments []string, stateFD int) []string {
+	return slices.Concat([]string{program}, arguments, generationArguments(arguments), l.Arguments(stateFD))
+}
+
+// Filter installs QEMU's seccomp filters on this thread, which must be locked, and must be the one that starts QEMU.
+// If it returns a listener, an opener must serve that.
+func (l *Launch) Filter(arguments []string) (listener *os.File, err error) {
+	if err := refuseHugePages(l.MemorySize); err != nil {
+		return nil, fmt.Errorf("installing the filter for MADV_HUGEPAGE: %w", err)
+	}
+	l.balloon = balloonIn(arguments)
+	if l.opensReadOnly() {
+		return nil, nil
+	}
+	listener, err = filterForOpener(l.balloon)
+	if errors.Is(err, unix.EBUSY) && isAtLeast(l.Version, 8, 2) {
+		fmt.Fprintf(os.Stderr, "The VM's balloon will free no memory: %v.\n", err)
+		l.balloon, err = NoBalloon, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("preparing to open the memory file for QEMU: %w", err)
+	}
+	return listener, nil
+}
+
 // Exec replaces this process with QEMU. It returns only if that fails, or once a QEMU with -daemonize has started.
 func (l Launch) Exec(program string, arguments []string) error {
 	stateFD := -1
-	if l.State != "" && !l.opensState() {
+	if l.InheritsState() {
 		// Unlike os.Open, this leaves the descriptor open across exec.
 		fd, err := unix.Open(l.State, unix.O_RDONLY, 0)
 		if err != nil {
@@ -94,23 +123,10 @@ func (l Launch) Exec(program string, arguments []string) error {
 		}
 		stateFD = fd
 	}
-	// A filter belongs to one thread, which must be the one that calls exec.
 	runtime.LockOSThread()
-	err := refuseHugePages(l.MemorySize)
+	listener, err := l.Filter(arguments)
 	if err != nil {
-		return fmt.Errorf("installing the filter for MADV_HUGEPAGE: %w", err)
-	}
-	l.balloon = balloonIn(arguments)
-	var listener *os.File
-	if !l.opensReadOnly() {
-		listener, err = filterForOpener(l.balloon)
-		if errors.Is(err, unix.EBUSY) && isAtLeast(l.Version, 8, 2) {
-			fmt.Fprintf(os.Stderr, "The VM's balloon will free no memory: %v.\n", err)
-			l.balloon, err = NoBalloon, nil
-		}
-		if err != nil {
-			return fmt.Errorf("preparing to open the memory file for QEMU: %w", err)
-		}
+		return err
 	}
 	isAdopted := listener != nil && daemonizes(arguments)
 	if listener != nil && !isAdopted {
@@ -125,7 +141,7 @@ func (l Launch) Exec(program string, arguments []string) error {
 			return fmt.Errorf("passing %s on to QEMU: %w", l.Lock.Name(), err)
 		}
 	}
-	argv := slices.Concat([]string{program}, arguments, generationArguments(arguments), l.Arguments(stateFD))
+	argv := l.CommandLine(program, arguments, stateFD)
 	if isAdopted {
 		return l.startDaemon(argv, listener)
 	}

@@ -37,7 +37,7 @@ func filterForOpener(balloon Balloon) (*os.File, error) {
 		{offset: thirdArgument, value: unix.O_RDWR, ignored: largeFileFlag},
 	}}
 	if balloon != NoBalloon {
-		if _, err := unix.FcntlInt(memoryFD, unix.F_GETFD, 0); err == nil {
+		if flags, err := unix.FcntlInt(memoryFD, unix.F_GETFD, 0); err == nil && flags&unix.FD_CLOEXEC == 0 {
 			return nil, fmt.Errorf("a QEMU with a balloon must not inherit descriptor %d", memoryFD)
 		}
 		rules = append(rules, punchingMemory)
@@ -119,13 +119,13 @@ func RunOpener(memory string, balloon Balloon) error {
 		}
 	}
 	closeInherited()
-	// An inflating balloon makes a call for each page. From Linux 6.6 on, this has them answered on the caller's core.
-	_ = unix.IoctlSetInt(listenerFD, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	return o.serve(-1)
 }
 
 // serve answers calls until QEMU has exited, or the descriptor ended is readable. That may be -1.
 func (o *opener) serve(ended int) error {
+	// An inflating balloon makes a call for each page. From Linux 6.6 on, this has them answered on the caller's core.
+	_ = unix.IoctlSetInt(o.listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	for {
 		fds := []unix.PollFd{{Fd: int32(o.listener), Events: unix.POLLIN}, {Fd: int32(ended), Events: unix.POLLIN}}
 		_, err := unix.Poll(fds, -1)
@@ -202,8 +202,16 @@ func (o *opener) passReadOnly(call seccompNotification) (uintptr, error) {
 
 // keep remembers a descriptor of the memory file for the balloon.
 func (o *opener) keep(fd int) {
+	o.forget()
 	o.fd = fd
 	o.id, _, _ = identifyFile(fmt.Sprint("/proc/self/fd/", fd)) // after an error the balloon frees nothing
+}
+
+// forget closes what keep was given.
+func (o *opener) forget() {
+	if o.fd != 0 {
+		unix.Close(o.fd)
+	}
 }
 
 func (o *opener) control(request uintptr, argument unsafe.Pointer) (uintptr, error) {

@@ -12,7 +12,10 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
-const startPollInterval = 2 * time.Millisecond
+// startPollInterval returns how long to wait for a QEMU before the next look. Many that start at once are slow, and must not lose their cores to those looks.
+func startPollInterval(began time.Time) time.Duration {
+	return min(max(2*time.Millisecond, time.Since(began)/16), 50*time.Millisecond)
+}
 
 // HasThreads is IsAlive for a process that may be about to run another program, as `volume qemu` is. Its first
 // thread is then a zombie for a moment, while another takes its place. It is false for the zero Process.
@@ -39,9 +42,10 @@ func (p Process) HasThreads() bool {
 
 // AwaitQEMU waits until a QEMU that has just been started listens, and has loaded any saved VM.
 func AwaitQEMU(ctx context.Context, socket string) error {
+	began := time.Now()
 	monitor, err := qmp.Dial(ctx, socket)
 	for errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ECONNREFUSED) || errors.Is(err, unix.EAGAIN) {
-		if !clock.Sleep(ctx, startPollInterval) {
+		if !clock.Sleep(ctx, startPollInterval(began)) {
 			return ctx.Err()
 		}
 		monitor, err = qmp.Dial(ctx, socket)
@@ -56,7 +60,7 @@ func AwaitQEMU(ctx context.Context, socket string) error {
 		if err != nil || status != "inmigrate" {
 			return err
 		}
-		if !clock.Sleep(ctx, startPollInterval) {
+		if !clock.Sleep(ctx, startPollInterval(began)) {
 			return ctx.Err()
 		}
 	}

@@ -1,22 +1,21 @@
 package vmm
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 )
 
-// RememberedQEMUVersion is QEMUVersion, but asks each program only once and keeps the
-// answer in a file. Asking takes a quarter as long as the whole resume of a small VM.
-func RememberedQEMUVersion(ctx context.Context, program string) (string, error) {
-	dir, err := os.UserCacheDir()
-	identity := identifyBinary(program)
-	if err != nil || identity == "" {
-		return QEMUVersion(ctx, program)
+// RememberedQEMUVersion is QEMUVersion for a command with no arguments. It asks each program only once, and keeps
+// the answer in a file beneath dir, unless that is empty. Asking takes a quarter as long as the whole resume of a small VM.
+func RememberedQEMUVersion(qemu *exec.Cmd, dir string) (string, error) {
+	identity := identifyBinary(qemu.Path)
+	if dir == "" || identity == "" {
+		return askVersion(qemu)
 	}
 	path := filepath.Join(dir, "tidemark", "qemu-version")
 	note, _ := os.ReadFile(path) // without it, the program is asked
@@ -24,7 +23,7 @@ func RememberedQEMUVersion(ctx context.Context, program string) (string, error) 
 	if found {
 		return version, nil
 	}
-	version, err = QEMUVersion(ctx, program)
+	version, err := askVersion(qemu)
 	if err == nil {
 		// The identity comes last, so a note that is only half written matches no program.
 		_ = os.MkdirAll(filepath.Dir(path), 0o700)

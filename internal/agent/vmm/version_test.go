@@ -8,7 +8,7 @@ import (
 )
 
 func TestARememberedVersionBelongsToOneBinary(t *testing.T) {
-	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	cache := t.TempDir()
 	program := filepath.Join(t.TempDir(), "qemu")
 	install := func(name string) {
 		path, err := exec.LookPath(name)
@@ -23,13 +23,13 @@ func TestARememberedVersionBelongsToOneBinary(t *testing.T) {
 	install("qemu-system-x86_64")
 	want, _ := QEMUVersion(t.Context(), program)
 	for range 2 {
-		got, err := RememberedQEMUVersion(t.Context(), program)
+		got, err := RememberedQEMUVersion(exec.Command(program), cache)
 		if err != nil || got != want {
 			t.Fatalf("got version %q and error %v, want %q", got, err, want)
 		}
 	}
 	install("true")
-	got, err := RememberedQEMUVersion(t.Context(), program)
+	got, err := RememberedQEMUVersion(exec.Command(program), cache)
 	if err == nil {
 		t.Errorf("another program passed for QEMU %s", got)
 	}

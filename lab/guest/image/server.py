@@ -210,9 +210,13 @@ def throughput(operation, block_kib, seed):
 def main():
     requests = {f.__name__: f for f in [ping, run, prepare, work, dirty, check, throughput]}
     print("\nanswer " + json.dumps({"result": "booted"}), flush=True)
-    for line in sys.stdin:
+    for line in filter(str.strip, sys.stdin):
         try:
-            name, *arguments = json.loads(line)
+            request = json.loads(line)
+            if isinstance(request, dict):  # The agent asks, for a VM that it has started.
+                print(json.dumps({"id": request["id"], "answer": requests[request["ask"] or "ping"]()}), flush=True)
+                continue
+            name, *arguments = request
             answer = {"result": requests[name](*arguments)}
         except Exception:
             answer = {"error": traceback.format_exc()}
