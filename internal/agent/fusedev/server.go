@@ -22,6 +22,7 @@ import (
 // These are from the kernel's include/uapi/linux/fuse.h.
 const (
 	opRead       = 15
+	opWrite      = 16
 	opReadDir    = 28
 	opInterrupt  = 36
 	resentBit    = 1 << 63
@@ -177,7 +178,7 @@ func (s *Server) read() {
 			s.end(err)
 			return
 		}
-		began := s.beginRequest()
+		turn := s.beginRequest(headerOf(buffer))
 		if n <= smallTransfer {
 			// A request may wait for minutes, and must not keep a large buffer meanwhile.
 			smallRequest = append(smallRequest[:0], buffer[:n]...)
@@ -186,7 +187,7 @@ func (s *Server) read() {
 		} else {
 			s.answerLargeWrite(buffer[:n], func() { s.requestBuffers.put(buffer) })
 		}
-		if isNeeded := s.endRequest(began); !isNeeded {
+		if isNeeded := s.endRequest(turn); !isNeeded {
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -26,12 +27,28 @@ type streak struct {
 	length atomic.Int64
 	taken  atomic.Uint64 // counts all requests
 	busy   atomic.Int32  // the requests that are being answered
+	// written is the node of the last request if that was a small write, and otherwise 0.
+	written atomic.Uint64
 	// isOn is set while Server.watchStreak runs. Only then may there be no reader that waits for a request.
 	isOn atomic.Bool
 }
 
+// A turn is one reader's work on one request.
+type turn struct {
+	began time.Time
+	// isInLine says that the request and the one before are small writes to one file. A file takes
+	// one write at a time, so such writes continue a streak however many of them wait.
+	isInLine bool
+}
+
 // beginRequest makes sure that the next request will be taken, however long this one waits.
-func (s *Server) beginRequest() (began time.Time) {
+func (s *Server) beginRequest(request *fuse.InHeader) turn {
+	var written uint64
+	if request.Opcode == opWrite && request.Length <= smallTransfer {
+		written = request.NodeId
+	}
+	before := s.streak.written.Swap(written)
+	isInLine := written != 0 && written == before
 	s.streak.taken.Add(1)
 	s.streak.busy.Add(1)
 	idle := s.idle.Add(-1)
@@ -39,17 +56,18 @@ func (s *Server) beginRequest() (began time.Time) {
 	case idle > 0:
 	case !s.streak.isOn.Load():
 		s.startReader()
-	case s.hasRequest():
+	case !isInLine && s.hasRequest():
 		s.streak.length.Store(0)
 		s.startReader()
 	}
-	return time.Now()
+	return turn{time.Now(), isInLine}
 }
 
 // endRequest reports whether the reader is to take another request.
-func (s *Server) endRequest(began time.Time) bool {
+func (s *Server) endRequest(t turn) bool {
 	others := s.streak.busy.Add(-1)
-	if others > 0 || time.Since(began) > quickAnswer {
+	needsMoreReaders := others > 0 && !t.isInLine
+	if needsMoreReaders || time.Since(t.began) > quickAnswer {
 		s.streak.length.Store(0)
 	}
 	if length := s.streak.length.Add(1); length < leastStreak {

@@ -4,6 +4,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // inStreak returns a Server whose only reader is in a streak, and a function that makes a request wait.
@@ -39,29 +41,29 @@ func (s *Server) wantIdle(t *testing.T, want int32) {
 
 func TestARequestThatWaitsInAStreakGetsAnotherReaderStarted(t *testing.T) {
 	s, _ := inStreak(t)
-	s.beginRequest()
+	s.beginRequest(&fuse.InHeader{})
 	s.wantIdle(t, 0)
 	s.watchStreak()
 	s.wantIdle(t, 1)
-	s.beginRequest()
+	s.beginRequest(&fuse.InHeader{})
 	s.wantIdle(t, 1)
 }
 
 func TestTwoRequestsAtOnceEndAStreak(t *testing.T) {
 	s, send := inStreak(t)
 	send()
-	s.beginRequest()
+	s.beginRequest(&fuse.InHeader{})
 	s.wantIdle(t, 1)
-	s.endRequest(time.Now())
+	s.endRequest(turn{began: time.Now()})
 	s.wantIdle(t, 2)
 }
 
 func TestAStreakKeepsOneReaderAndEndsByItself(t *testing.T) {
 	s, _ := inStreak(t)
 	s.streak.isOn.Store(false)
-	s.beginRequest()
+	s.beginRequest(&fuse.InHeader{})
 	soThatItIsQuick := time.Now().Add(time.Hour)
-	if isNeeded := s.endRequest(soThatItIsQuick); isNeeded {
+	if isNeeded := s.endRequest(turn{began: soThatItIsQuick}); isNeeded {
 		t.Error("a second reader has stayed")
 	}
 	s.readers.Wait()
@@ -69,4 +71,18 @@ func TestAStreakKeepsOneReaderAndEndsByItself(t *testing.T) {
 	if s.streak.isOn.Load() {
 		t.Error("the streak goes on with no request")
 	}
+}
+
+func TestWaitingWritesToOneFileNeedOnlyOneReader(t *testing.T) {
+	s, send := inStreak(t)
+	write := &fuse.InHeader{Opcode: opWrite, NodeId: 7, Length: 4096}
+	s.streak.written.Store(write.NodeId)
+	send()
+	own := s.beginRequest(write)
+	s.wantIdle(t, 0)
+	own.began = time.Now().Add(time.Hour)
+	s.endRequest(own)
+	s.wantIdle(t, 1)
+	s.beginRequest(&fuse.InHeader{Opcode: opWrite, NodeId: 8, Length: 4096})
+	s.wantIdle(t, 1)
 }
