@@ -53,6 +53,7 @@ type bench struct {
 	crowdSize, forkCount int
 	checkpoints          int
 	pushBinary, data     string
+	plain                bool
 
 	// snapshot is the sandbox's newest checkpoint. No VM has been resumed from it yet.
 	snapshot string
@@ -76,6 +77,7 @@ func main() {
 	flag.IntVar(&b.crowdSize, "crowd", 20, "how many sandboxes are resumed at once; each needs 2 GiB of memory and of TMPDIR")
 	flag.IntVar(&b.forkCount, "forks", 50, "how many forks are resumed on one host")
 	flag.IntVar(&b.checkpoints, "checkpoints", 2500, "how many checkpoints the sandbox makes as it ages")
+	flag.BoolVar(&b.plain, "plain", false, "the scenario turns saves plain snapshots, and no sandbox")
 	flag.IntVar(&b.seed, "seed", 1, "chooses the guest's work")
 	flag.Parse()
 	options.AgentFlags = strings.Fields(*agentFlags)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,7 +14,14 @@ import (
 // turns measures how long the caller waits after each turn of a guest's work. It takes checkpoints and captures in turn.
 func (b *bench) turns(ctx context.Context) error {
 	return b.OnNewHost(ctx, func(h *testbed.Host) error {
-		vm, err := h.Run(ctx, volume, b.snapshot)
+		open := &api.OpenVolumeRequest{Name: volume, Sandbox: fmt.Sprint("bench/turns", b.nextSeed()), Source: b.snapshot}
+		if b.plain {
+			open = &api.OpenVolumeRequest{Name: volume, Snapshot: b.snapshot}
+		}
+		if _, err := h.Agent.OpenVolume(ctx, open); err != nil {
+			return err
+		}
+		vm, err := h.StartVM(ctx, volume)
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ var diskLoads = []diskLoad{
 	{"write 4 KiB", 15000, "-w -s 4k -S 16396k -d 1"},
 	{"write 1 MiB", 1500, "-w -s 1M -d 1"},
 	{"write 1 MiB, 4 at once", 1500, "-w -s 1M -d 4"},
-	{"read 4 KiB again, 32 at once", 60000, "-s 4k -S 16396k -d 32"},
+	{"read 4 KiB again, 32 at once", 66000, "-s 4k -S 16396k -d 32"},
 }
 
 var diskModes = []struct{ name, flags string }{{"QEMU's defaults", "-t writeback"}, {"cache=none,aio=native", "-t none -i native"}}
@@ -66,6 +66,11 @@ func (b *bench) compareWithLocal(ctx context.Context, load diskLoad, local, ours
 	}
 	b.results.add(load.name+", local, thousands a second", floor/1000)
 	for _, mode := range diskModes {
+		if !strings.HasPrefix(load.flags, "-w") { // Direct writes have emptied the page cache.
+			if _, err := b.driveDisk(ctx, load, mode.flags, ours); err != nil {
+				return err
+			}
+		}
 		rate, err := b.driveDisk(ctx, load, mode.flags, ours)
 		if err != nil {
 			return err
