@@ -54,7 +54,7 @@ func TestFirecrackerIsStartedByTheAgent(t *testing.T) {
 		}
 	}
 	t.Cleanup(func() {
-		for _, name := range []string{"vm", "fork", "moved", "wider", "misfit", "outside", "confined"} {
+		for _, name := range []string{"vm", "fork", "child", "moved", "wider", "misfit", "outside", "confined"} {
 			_ = exec.Command(r.program, "volume", "close", name, "--discard", "--agent", h.State).Run() // VMs outlive their agent
 		}
 	})
@@ -69,7 +69,13 @@ func TestFirecrackerIsStartedByTheAgent(t *testing.T) {
 	volume("start", "fork", "counter")
 	wantCount("fork", "3")
 	wantCount("vm", "2")
-	volume("capture", "fork")
+	step := volume("capture", "fork")
+	wantCount("fork", "4")
+	volume("fork", "fork", "child")
+	volume("rollback", "fork", "--capture", step)
+	volume("start", "child", "counter")
+	volume("start", "fork", "counter")
+	wantCount("child", "5")
 	h.open("moved", volume("suspend", "fork"))
 	volume("start", "moved", "counter")
 	wantCount("moved", "4")
