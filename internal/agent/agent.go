@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
-	"sync"
 	"syscall"
 	"time"
 
@@ -129,23 +128,24 @@ type Options struct {
 // An agent is the state of one server.
 type agent struct {
 	Options
-	*starter
-	vms       *vm.Records
-	began     time.Time // after the last server has ended, and before this one takes a call
-	health    health.Registry
-	locks     keyedLocks
-	importing chan struct{} // has a value for each running import
-	captures  *vmm.Allowance
-	trackers  vmm.Trackers
-	cores     *resume.IdleMeter
-	peers     *peers.Swarm
-	kinds     reportedKinds
+	vms      *vm.Records
+	began    time.Time // after the last server has ended, and before this one takes a call
+	health   health.Registry
+	locks    keyedLocks
+	captures *vmm.Allowance
+	trackers vmm.Trackers
+	cores    *resume.IdleMeter
+	peers    *peers.Swarm
 
-	importRoom importRoom
-
-	schedules sync.Map // a schedule by its volume's ID; a change needs the lock of the volume's name
-	// suspensions has the vmControl of each volume whose VM is being suspended.
-	suspensions sync.Map
+	// Each of these has one of the server's jobs.
+	closer    closer
+	importer  importer
+	qemus     qemus
+	reporter  reporter
+	savedVMs  savedVMs
+	schedules scheduler
+	starter   *starter
+	suspender suspender
 
 	// ready is closed once the fields below it are set.
 	ready      chan struct{}
@@ -211,9 +211,11 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 	}
 	a := &agent{Options: o, began: time.Now(), captures: vmm.NewAllowance(captureBytes), ready: make(chan struct{})}
 	a.starter = newStarter(a)
+	a.closer.a, a.importer.a, a.qemus.a, a.reporter.a = a, a, a, a
+	a.savedVMs.a, a.schedules.a, a.suspender.a = a, a, a
 	a.cores = resume.NewIdleMeter()
 	a.peers = peers.New(o.Peers, o.Log)
-	a.importing = make(chan struct{}, importsAtOnce)
+	a.importer.running = make(chan struct{}, importsAtOnce)
 	stopCalls, err := a.listen()
 	if err != nil {
 		return err
@@ -228,7 +230,7 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 		return err
 	}
 	a.Log.Info("serving", "mount", o.Mount, "holder", a.life.Host().ID(), "volumes", len(a.manager.Volumes()))
-	for _, lack := range a.lacks() {
+	for _, lack := range a.reporter.lacks() {
 		a.Log.Warn(lack)
 	}
 
@@ -259,18 +261,18 @@ func (a *agent) leave(ctx context.Context) {
 
 // start adopts the volumes of the last server, and begins to serve them.
 func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *fusedev.Pusher) error {
-	a.kinds.load(a.State)
+	a.reporter.kinds.load(a.State)
 	var err error
 	a.life, err = life.Begin(ctx, life.Options{
 		Path: filepath.Join(a.State, "life.json"), Client: a.Client, Host: a.Host, Health: &a.health, Log: a.Log,
-		Problems: a.kinds.last,
+		Problems: a.reporter.kinds.last,
 	})
 	if err != nil {
 		return err
 	}
 	// Work goes on after ctx has ended, for the requests that are being finished.
 	background := context.WithoutCancel(ctx)
-	go a.noteKinds(background)
+	go a.reporter.noteKinds(background)
 	a.stopHeartbeats = a.life.StartHeartbeats(background)
 
 	resends := !a.NoResend && fusedev.Resend(from.Device)
@@ -327,7 +329,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	}
 	for _, v := range a.manager.Volumes() {
 		a.prefetcher.WatchDisks(v)
-		v.NoteRefusal() // the last server may have refused a write
+		v.Refusals.Note() // the last server may have refused a write
 	}
 	err = a.fs.BeginServing(resends)
 	if err != nil {
@@ -337,19 +339,19 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	if err != nil {
 		return err
 	}
-	err = a.resumeInterrupted(background)
+	err = a.qemus.resumeInterrupted(background)
 	if err != nil {
 		return err
 	}
 	a.starter.adopt()
 	a.resumeFirecrackers(background)
-	a.releaseAbandonedVMs(background)
+	a.suspender.releaseAbandonedVMs(background)
 	go a.fs.ReleaseForgotten(ctx)
 	go a.syncInBackground(ctx)
-	a.adoptSchedules()
-	a.removeLeftovers()
+	a.schedules.adoptAll()
+	a.closer.removeLeftovers()
 	for _, v := range a.manager.Volumes() {
-		go a.dropOnceConfirmed(ctx, v)
+		go a.savedVMs.dropOnceConfirmed(ctx, v)
 	}
 	close(a.ready)
 	return nil

@@ -46,7 +46,7 @@ func (a *agent) CaptureVolume(ctx context.Context, capture *api.CaptureVolumeReq
 	}
 	defer unlock()
 	reply := &api.CaptureVolumeResponse{Id: v.ID(), Token: req.Token}
-	if isRepeat, err := v.PrepareCapture(ctx, options); isRepeat || err != nil {
+	if isRepeat, err := v.Captures.Prepare(ctx, options); isRepeat || err != nil {
 		return reply, err
 	}
 	if err := a.checkTokensVolume(v, req, options.Token); err != nil {
@@ -86,14 +86,14 @@ func (a *agent) AwaitCapture(ctx context.Context, req *api.AwaitCaptureRequest) 
 		snapshot, err := a.manager.CapturedBeforeClose(ctx, req.Name, closedID(req.Id), token)
 		return &api.AwaitCaptureResponse{Snapshot: snapshot}, err
 	}
-	snapshot, err := v.AwaitCapture(ctx, token)
+	snapshot, err := v.Captures.Await(ctx, token)
 	for errors.Is(err, volume.ErrUnknownCapture) || errors.Is(err, volume.ErrClosed) { // A rollback may just have moved its receipt.
 		next := a.manager.Successor(v.Name(), v.ID())
 		if next == nil || next == v {
 			break
 		}
 		v = next
-		snapshot, err = v.AwaitCapture(ctx, token)
+		snapshot, err = v.Captures.Await(ctx, token)
 	}
 	if errors.Is(err, volume.ErrUnknownCapture) { // A close may just have moved its receipt.
 		snapshot, err = a.manager.CapturedBeforeClose(ctx, v.Name(), v.ID(), token)

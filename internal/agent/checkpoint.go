@@ -48,15 +48,15 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		}
 		defer unlock()
 	}
-	if err := v.AwaitOutcome(ctx, req.Token); err != nil {
+	if err := v.Receipts.AwaitOutcome(ctx, req.Token); err != nil {
 		return nil, err
 	}
-	earlier, err := v.Published(ctx, options)
+	earlier, err := v.Receipts.Published(ctx, options)
 	if err != nil {
 		return nil, err
 	}
 	if earlier != nil {
-		a.resumeAfterNoSpace(ctx, v, req)
+		a.qemus.resumeAfterNoSpace(ctx, v, req)
 		return &api.CheckpointVolumeResponse{Snapshot: earlier}, nil
 	}
 	if err := a.checkTokensVolume(v, req, req.Token); err != nil {
@@ -113,14 +113,14 @@ func (a *agent) take(ctx context.Context, v *volume.Volume, req *api.CheckpointV
 // afterPublish is called once a checkpoint is durable.
 func (a *agent) afterPublish(ctx context.Context, c captured, req *api.CheckpointVolumeRequest) {
 	v := c.checkpoint.Volume()
-	a.resumeAfterNoSpace(ctx, v, req)
+	a.qemus.resumeAfterNoSpace(ctx, v, req)
 	if req.AcceptLoss {
 		a.fs.ForgetAcceptance(v, req.Token)
 	}
 	if c.leftOut == nil {
 		return
 	}
-	if err := a.dropVM(ctx, v, *c.leftOut); err != nil {
+	if err := a.savedVMs.dropVM(ctx, v, *c.leftOut); err != nil {
 		a.Log.Warn("the volume keeps a saved VM that its last checkpoint has left out", "volume", v.Name(), "error", err)
 	}
 }
@@ -210,7 +210,7 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 	done := v.UseReserve(capturedFiles(v)...)
 	defer done()
 	if v.IsRecovered() {
-		return a.captureRecovered(ctx, v, req)
+		return a.savedVMs.captureRecovered(ctx, v, req)
 	}
 	if a.controlOf(v, req) != nil {
 		_ = v.Sync() // A VMM syncs its disks while its VM is paused, and then finds less to do, or this error.
@@ -223,9 +223,9 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 	case nil:
 		return a.captureUnnamed(ctx, v, req)
 	case *api.CheckpointVolumeRequest_Qemu:
-		return a.captureQEMU(ctx, v, req.GetQemu().GetSocket(), req.Last)
+		return a.qemus.capture(ctx, v, req.GetQemu().GetSocket(), req.Last)
 	case *api.CheckpointVolumeRequest_NoVm:
-		return a.captureWithoutVM(ctx, v)
+		return a.savedVMs.captureWithoutVM(ctx, v)
 	}
 	return captured{}, api.Errorf(api.InvalidArgument, "this agent cannot capture that VMM")
 }

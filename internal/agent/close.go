@@ -26,8 +26,11 @@ const (
 	writeBackGrace = time.Second
 )
 
-func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
-	reply, err := a.closeNamed(ctx, req.Name, req, "")
+// A closer closes volumes once nothing uses them, and removes the server's notes about them.
+type closer struct{ a *agent }
+
+func (c *closer) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
+	reply, err := c.closeNamed(ctx, req.Name, req, "")
 	if err != nil || reply.WasOpen {
 		return reply, err
 	}
@@ -35,53 +38,55 @@ func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*
 		return reply, nil
 	}
 	// A power cut may have taken the volume's record, and so its name.
-	return a.closeNamed(ctx, volume.DamagedName(req.Id), req, "")
+	return c.closeNamed(ctx, volume.DamagedName(req.Id), req, "")
 }
 
-// closeNamed passes suspendedIn to Volume.StopIfSaved.
-func (a *agent) closeNamed(ctx context.Context, name string, req *api.CloseVolumeRequest, suspendedIn string) (*api.CloseVolumeResponse, error) {
-	unlock, err := a.lockName(ctx, name)
+// closeNamed passes suspendedIn to volume.Unsaved.StopIfNone.
+func (c *closer) closeNamed(ctx context.Context, name string, req *api.CloseVolumeRequest, suspendedIn string) (*api.CloseVolumeResponse, error) {
+	unlock, err := c.a.lockName(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	v, err := a.findVolume(name, req.Id)
+	v, err := c.a.findVolume(name, req.Id)
 	if err != nil {
 		return &api.CloseVolumeResponse{}, nil
 	}
 	if !req.Discard {
-		err = a.stopIfSaved(ctx, v, suspendedIn)
+		err = c.stopIfSaved(ctx, v, suspendedIn)
 		if err != nil {
 			return nil, err
 		}
 	}
-	return &api.CloseVolumeResponse{WasOpen: true}, a.removeVolume(ctx, v)
+	return &api.CloseVolumeResponse{WasOpen: true}, c.removeVolume(ctx, v)
 }
 
 // stopIfSaved makes a volume refuse all further use, unless closing it would lose something.
 //
 // Users come first. A shared mapping keeps its file open until its pages have been written back, so
 // the volume has every store once nobody has a file open for writing.
-func (a *agent) stopIfSaved(ctx context.Context, v *volume.Volume, suspendedIn string) error {
-	if err := a.awaitUnused(ctx, v); err != nil {
+func (c *closer) stopIfSaved(ctx context.Context, v *volume.Volume, suspendedIn string) error {
+	if err := c.awaitUnused(ctx, v); err != nil {
 		return err
 	}
 	// A file can have more descriptors than are tracked, and the page cache can have stores whose writeback was lost.
-	if err := a.fs.CollectStores(ctx, v); err != nil {
+	if err := c.a.fs.CollectStores(ctx, v); err != nil {
 		return api.Errorf(api.UnsavedWrites, "volume %s stays open: %v", v.Name(), err)
 	}
-	return v.StopIfSaved(ctx, suspendedIn)
+	return v.Unsaved.StopIfNone(ctx, suspendedIn)
 }
 
 // awaitUnused waits briefly until no VM runs on a volume.
-func (a *agent) awaitUnused(ctx context.Context, v *volume.Volume) error {
-	return awaitNoUse(ctx, v, a.describeUse)
+func (c *closer) awaitUnused(ctx context.Context, v *volume.Volume) error {
+	return awaitNoUse(ctx, v, c.describeUse)
 }
 
 // awaitNoOtherVM is awaitUnused for a volume whose own VMM still runs. The VMs that are being suspended too
 // do not count, or two that read each other's volumes would each wait for the other. The close still waits for them.
-func (a *agent) awaitNoOtherVM(ctx context.Context, v *volume.Volume, own int) error {
-	return awaitNoUse(ctx, v, func(v *volume.Volume) string { return a.fs.DescribeOtherVM(v, append(a.suspendingVMMs(), own)...) })
+func (c *closer) awaitNoOtherVM(ctx context.Context, v *volume.Volume, own int) error {
+	return awaitNoUse(ctx, v, func(v *volume.Volume) string {
+		return c.a.fs.DescribeOtherVM(v, append(c.a.suspender.suspendingVMMs(), own)...)
+	})
 }
 
 func awaitNoUse(ctx context.Context, v *volume.Volume, describe func(*volume.Volume) string) error {
@@ -104,22 +109,22 @@ func awaitNoUser(ctx context.Context, v *volume.Volume, describe func(*volume.Vo
 }
 
 // describeUse says what shows that a VM may be running on a volume, or returns "".
-func (a *agent) describeUse(v *volume.Volume) string {
-	if a.locks.isHeld(captureKey(v)) {
+func (c *closer) describeUse(v *volume.Volume) string {
+	if c.a.locks.isHeld(captureKey(v)) {
 		return "a checkpoint is being captured"
 	}
-	return a.describeUsers(v)
+	return c.describeUsers(v)
 }
 
 // describeUsers is describeUse for processes other than the agent.
-func (a *agent) describeUsers(v *volume.Volume) string {
-	if use := a.fs.DescribeUse(v); use != "" {
+func (c *closer) describeUsers(v *volume.Volume) string {
+	if use := c.a.fs.DescribeUse(v); use != "" {
 		return use
 	}
-	if a.machineOf(v) != "" {
+	if c.a.starter.machineOf(v) != "" {
 		return "the VMM that the agent has started is running"
 	}
-	if a.isQEMURunning(v) {
+	if c.a.qemus.isRunning(v) {
 		return "its QEMU is running"
 	}
 	return ""
@@ -127,20 +132,21 @@ func (a *agent) describeUsers(v *volume.Volume) string {
 
 // collectMappedStores has the kernel hand over what processes have stored through shared mappings,
 // so that it counts as unsaved.
-func (a *agent) collectMappedStores(ctx context.Context, volumes ...*volume.Volume) {
-	if _, isLow := a.freeDisk(); isLow {
+func (c *closer) collectMappedStores(ctx context.Context, volumes ...*volume.Volume) {
+	if _, isLow := c.a.reporter.freeDisk(); isLow {
 		return // a page that finds no room is lost, and a listing must not cause that
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeBackGrace)
 	defer cancel()
 	var all sync.WaitGroup
 	for _, v := range volumes {
-		all.Go(func() { _ = a.fs.CollectStores(ctx, v) }) // the listing shows a loss
+		all.Go(func() { _ = c.a.fs.CollectStores(ctx, v) }) // the listing shows a loss
 	}
 	all.Wait()
 }
 
-func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
+func (c *closer) removeVolume(ctx context.Context, v *volume.Volume) error {
+	a := c.a
 	ctx, cancel := context.WithTimeout(ctx, releaseGrace)
 	defer cancel()
 	if err := a.starter.end(v); err != nil {
@@ -154,24 +160,26 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 	if err := v.Close(ctx); err != nil {
 		return err
 	}
-	return a.forgetVolume(v)
+	return c.forgetVolume(v)
 }
 
 // forgetVolume drops what the agent knows about a volume that has been closed or replaced.
-func (a *agent) forgetVolume(v *volume.Volume) error {
+func (c *closer) forgetVolume(v *volume.Volume) error {
+	a := c.a
 	a.notes.Forget(v)
 	a.trackers.Forget(v)
 	a.firecrackers().Forget(v)
-	return errors.Join(a.endSchedule(v), os.RemoveAll(a.qemuDir(v)), a.vms.Forget(v))
+	return errors.Join(a.schedules.end(v), os.RemoveAll(a.qemus.dir(v)), a.vms.Forget(v))
 }
 
 // removeLeftovers removes the schedules and the VMs' records of volumes that have ended without removeVolume, as in a reboot.
-func (a *agent) removeLeftovers() {
+func (c *closer) removeLeftovers() {
+	a := c.a
 	isOpen := map[string]bool{}
 	for _, v := range a.manager.Volumes() {
 		isOpen[fmt.Sprint(v.ID())] = true
 	}
-	for _, dir := range []string{a.schedulesDir(), a.vms.Dir, a.processes.Dir} {
+	for _, dir := range []string{a.schedules.dir(), a.vms.Dir, a.starter.processes.Dir} {
 		entries, _ := os.ReadDir(dir)
 		for _, entry := range entries {
 			if !isOpen[entry.Name()] {

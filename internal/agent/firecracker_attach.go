@@ -25,7 +25,7 @@ func (a *agent) AttachFirecracker(ctx context.Context, req *api.AttachFirecracke
 	if err := a.checkReachable(req.Firecracker); err != nil {
 		return nil, err
 	}
-	if a.isQEMURunning(v) {
+	if a.qemus.isRunning(v) {
 		return nil, api.Errorf(api.AlreadyExists, "QEMU is running on volume %s; for another VM, open another volume", req.Name)
 	}
 	return a.firecrackers().Attach(ctx, v, firecracker.AttachOptions{

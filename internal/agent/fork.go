@@ -93,7 +93,7 @@ func (a *agent) sortChildren(req *api.ForkVolumeRequest) (existing, lacking []vo
 		parent := &api.CheckpointVolumeRequest{Name: req.Checkpoint.Name, Token: req.Checkpoint.Token}
 		own := &api.ForkVolumeRequest{Checkpoint: parent, Children: []*api.Fork{essence}, Capture: req.Capture}
 		if v := a.manager.Volume(child.Name); v != nil {
-			if v.Broken() != nil || !proto.Equal(v.Opening().Asked(), own) {
+			if v.Broken() != nil || !proto.Equal(v.Receipts.Opening().Asked(), own) {
 				return nil, nil, api.Errorf(api.AlreadyExists, "volume %s is open from another request; close it, or choose another name", child.Name)
 			}
 			existing = append(existing, volume.Child{Name: child.Name, Grant: child.Grant})
@@ -135,7 +135,7 @@ func (a *agent) fork(ctx context.Context, req *api.ForkVolumeRequest, children [
 		return adviseAboutIndexes(err)
 	}
 	for _, v := range made {
-		_ = v.SpendToken() // its close tries again
+		_ = v.Receipts.SpendToken() // its close tries again
 		a.fs.Add(v)
 		a.prefetcher.Start(v)
 	}

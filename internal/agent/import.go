@@ -26,6 +26,13 @@ const (
 	importsAtOnce = 3
 )
 
+// An importer makes snapshots of container images.
+type importer struct {
+	a       *agent
+	running chan struct{} // has a value for each import
+	room    importRoom
+}
+
 func checkImageSource(from *api.ImageSource) error {
 	if path := image.LocalPath(from.GetSource()); path != "" && !filepath.IsAbs(path) {
 		return api.Errorf(api.InvalidArgument, "give an image with an absolute path on the agent's host, like oci:/DIR:TAG, or one like docker://NAME:TAG")
@@ -33,14 +40,14 @@ func checkImageSource(from *api.ImageSource) error {
 	return nil
 }
 
-func (a *agent) InspectImage(ctx context.Context, req *api.InspectImageRequest) (*api.InspectImageResponse, error) {
+func (im *importer) InspectImage(ctx context.Context, req *api.InspectImageRequest) (*api.InspectImageResponse, error) {
 	if err := checkImageSource(req.Image); err != nil {
 		return nil, err
 	}
-	return files.InspectImage(a.ImportFrom.Confine(ctx), req.Image, req.Size)
+	return files.InspectImage(im.a.ImportFrom.Confine(ctx), req.Image, req.Size)
 }
 
-func (a *agent) ImportImage(ctx context.Context, req *api.ImportImageRequest) (*api.ImportImageResponse, error) {
+func (im *importer) ImportImage(ctx context.Context, req *api.ImportImageRequest) (*api.ImportImageResponse, error) {
 	started := takeStart(&req.StartedUnixMs)
 	if len(req.Token) > maxTokenBytes {
 		return nil, api.Errorf(api.InvalidArgument, "a token has at most %d bytes", maxTokenBytes)
@@ -51,20 +58,20 @@ func (a *agent) ImportImage(ctx context.Context, req *api.ImportImageRequest) (*
 	if err := checkImageSource(req.Image); err != nil {
 		return nil, err
 	}
-	if err := a.awaitReady(ctx); err != nil {
+	if err := im.a.awaitReady(ctx); err != nil {
 		return nil, err
 	}
-	if err := a.checkRepository(); err != nil {
+	if err := im.a.checkRepository(); err != nil {
 		return nil, err
 	}
-	unlock, err := a.awaitImportsTurn(ctx, req)
+	unlock, err := im.awaitTurn(ctx, req)
 	if err != nil {
 		return nil, fmt.Errorf("waiting for another import on this host: %w", err)
 	}
 	defer unlock()
 	var snapshot *api.Snapshot
-	err = a.manager.WithHost(ctx, func(ctx context.Context, host *client.Host) (err error) {
-		snapshot, err = a.importOnce(ctx, host, req, started)
+	err = im.a.manager.WithHost(ctx, func(ctx context.Context, host *client.Host) (err error) {
+		snapshot, err = im.importOnce(ctx, host, req, started)
 		return err
 	})
 	if errors.Is(err, ext4.ErrMemory) {
@@ -79,15 +86,15 @@ func (a *agent) ImportImage(ctx context.Context, req *api.ImportImageRequest) (*
 	return &api.ImportImageResponse{Snapshot: snapshot}, nil // The client goes on with a release that has failed.
 }
 
-// awaitImportsTurn makes a repeat wait for its original. The imports of one tenant take turns too, so that
+// awaitTurn makes a repeat wait for its original. The imports of one tenant take turns too, so that
 // its slow registry leaves places for others.
-func (a *agent) awaitImportsTurn(ctx context.Context, req *api.ImportImageRequest) (end func(), _ error) {
+func (im *importer) awaitTurn(ctx context.Context, req *api.ImportImageRequest) (end func(), _ error) {
 	grant, _ := client.ParseGrant(req.Grant) // the nodes refuse a bad one
-	unlockTenant, err := a.locks.lock(ctx, "imports for "+cmp.Or(req.Namespace, grant.Namespace))
+	unlockTenant, err := im.a.locks.lock(ctx, "imports for "+cmp.Or(req.Namespace, grant.Namespace))
 	if err != nil {
 		return nil, err
 	}
-	unlockToken, err := a.locks.lock(ctx, "import "+cmp.Or(req.Token, rand.Text()))
+	unlockToken, err := im.a.locks.lock(ctx, "import "+cmp.Or(req.Token, rand.Text()))
 	if err != nil {
 		unlockTenant()
 		return nil, err
@@ -98,9 +105,9 @@ func (a *agent) awaitImportsTurn(ctx context.Context, req *api.ImportImageReques
 	}
 	defer waits.Begin("other imports").End()
 	select {
-	case a.importing <- struct{}{}:
+	case im.running <- struct{}{}:
 		return func() {
-			<-a.importing
+			<-im.running
 			unlock()
 		}, nil
 	case <-ctx.Done():
@@ -110,7 +117,8 @@ func (a *agent) awaitImportsTurn(ctx context.Context, req *api.ImportImageReques
 }
 
 // importOnce returns the snapshot that the request's token has made, or else makes one.
-func (a *agent) importOnce(ctx context.Context, host *client.Host, req *api.ImportImageRequest, started time.Time) (*api.Snapshot, error) {
+func (im *importer) importOnce(ctx context.Context, host *client.Host, req *api.ImportImageRequest, started time.Time) (*api.Snapshot, error) {
+	a := im.a
 	dir := filepath.Join(a.State, "imports")
 	if err := dirs.Make(dir); err != nil {
 		return nil, err
@@ -127,7 +135,7 @@ func (a *agent) importOnce(ctx context.Context, host *client.Host, req *api.Impo
 	if err != nil {
 		return nil, err
 	}
-	share := a.importRoom.begin(a.manager.Room())
+	share := im.room.begin(a.manager.Room())
 	defer share.end()
 	snapshot, err := files.Import(a.ImportFrom.Confine(ctx), host.WithGrant(req.Grant), files.ImportOptions{
 		Image: req.Image, Size: req.Size, Memory: req.MemoryBytes, Base: req.Base,

@@ -44,7 +44,7 @@ func (a *agent) listen() (stop func(), err error) {
 		return nil, err
 	}
 	mux := a.calls(connect.UnaryInterceptorFunc(withReasons))
-	mux.Handle("GET /metrics", a.metricsHandler())
+	mux.Handle("GET /metrics", a.reporter.metricsHandler())
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	server := &http.Server{Handler: api.RequireProtocol(mux), ReadHeaderTimeout: time.Minute}
@@ -52,7 +52,7 @@ func (a *agent) listen() (stop func(), err error) {
 	stopRemote := remote.Server{
 		Options: a.Remote, Check: a.Client.Raw().CheckPass, Health: &a.health, Log: a.Log, AwaitReady: a.awaitReady,
 		Volumes: namesOf(a, func(*volume.Volume) bool { return true }),
-		VMs:     namesOf(a, func(v *volume.Volume) bool { return a.machineOf(v) != "" }),
+		VMs:     namesOf(a, func(v *volume.Volume) bool { return a.starter.machineOf(v) != "" }),
 		Handler: func(rules connect.Interceptor) http.Handler {
 			return api.RequireProtocol(a.calls(connect.UnaryInterceptorFunc(withReasons), rules))
 		},
@@ -79,10 +79,22 @@ func namesOf(a *agent, counts func(*volume.Volume) bool) func(prefix string) []s
 	}
 }
 
+// A service has the API's calls, each from the type whose job it is.
+type service struct {
+	*agent
+	*closer
+	*importer
+	*qemus
+	*reporter
+	*scheduler
+	*starter
+	*suspender
+}
+
 // calls returns a router that has the API, and nothing else yet.
 func (a *agent) calls(interceptors ...connect.Interceptor) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle(api.NewAgentServiceHandler(a,
+	mux.Handle(api.NewAgentServiceHandler(service{a, &a.closer, &a.importer, &a.qemus, &a.reporter, &a.schedules, a.starter, &a.suspender},
 		connect.WithCodec(strictjson.Codec(strictjson.Plain)), connect.WithCodec(strictjson.Codec(strictjson.UTF8)),
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(interceptors...)))
 	return mux

@@ -13,58 +13,58 @@ import (
 )
 
 // resumeAfterNoSpace is called once a checkpoint has made room, which all volumes share.
-func (a *agent) resumeAfterNoSpace(ctx context.Context, saved *volume.Volume, req *api.CheckpointVolumeRequest) {
+func (q *qemus) resumeAfterNoSpace(ctx context.Context, saved *volume.Volume, req *api.CheckpointVolumeRequest) {
 	if !req.Last {
-		a.resumeIfRefused(ctx, saved, req.GetQemu().GetSocket(), true)
+		q.resumeIfRefused(ctx, saved, req.GetQemu().GetSocket(), true)
 	}
-	for _, v := range a.manager.Volumes() {
+	for _, v := range q.a.manager.Volumes() {
 		if v != saved {
-			a.resumeIfRefused(ctx, v, "", false)
+			q.resumeIfRefused(ctx, v, "", false)
 		}
 	}
 }
 
 // resumeIfRefused is for a volume that may have refused a write. Its QEMU may then have stopped, and would never try
 // that write again by itself. The socket may be empty. isOwn says that the checkpoint was of this volume.
-func (a *agent) resumeIfRefused(ctx context.Context, v *volume.Volume, socket string, isOwn bool) {
-	socket = cmp.Or(socket, a.vms.Of(v).VMM.Socket.QMP)
-	if socket == "" || !v.TakeRefusal() {
+func (q *qemus) resumeIfRefused(ctx context.Context, v *volume.Volume, socket string, isOwn bool) {
+	socket = cmp.Or(socket, q.a.vms.Of(v).VMM.Socket.QMP)
+	if socket == "" || !v.Refusals.Take() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Minute)
 	go func() {
 		defer cancel()
 		// QEMU stops a moment after the refusal, which may have come just before there was room.
-		_ = a.resumeStoppedQEMU(ctx, v, socket, isOwn)
+		_ = q.resumeStopped(ctx, v, socket, isOwn)
 		clock.Sleep(ctx, time.Second)
 		// By now, the volume may have had another checkpoint, which was its last.
-		if err := a.resumeStoppedQEMU(ctx, v, socket, false); err != nil && !vmm.IsGone(err) {
-			v.NoteRefusal()
-			a.Log.Error("cannot resume a VM that may have stopped for lack of room; the next checkpoint tries again", "volume", v.Name(), "error", err)
+		if err := q.resumeStopped(ctx, v, socket, false); err != nil && !vmm.IsGone(err) {
+			v.Refusals.Note()
+			q.a.Log.Error("cannot resume a VM that may have stopped for lack of room; the next checkpoint tries again", "volume", v.Name(), "error", err)
 		}
 	}()
 }
 
-func (a *agent) resumeStoppedQEMU(ctx context.Context, v *volume.Volume, socket string, isOwn bool) error {
-	unlock, err := a.lockCapture(ctx, v)
+func (q *qemus) resumeStopped(ctx context.Context, v *volume.Volume, socket string, isOwn bool) error {
+	unlock, err := q.a.lockCapture(ctx, v)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	record := a.vms.Of(v)
-	_, isSuspending := a.suspensions.Load(v)
+	record := q.a.vms.Of(v)
+	_, isSuspending := q.a.suspender.controls.Load(v)
 	mayBeLeaving := !isOwn && record.Leaving && !hasRunSinceCapture(ctx, v, socket)
 	if isSuspending || record.OwnerPaused || mayBeLeaving {
-		v.NoteRefusal() // the VM may stay after all
+		v.Refusals.Note() // the VM may stay after all
 		return nil
 	}
-	return vmm.ResumeAfterNoSpace(ctx, socket, a.qemuCheck(v, socket))
+	return vmm.ResumeAfterNoSpace(ctx, socket, q.check(v, socket))
 }
 
 // hasRunSinceCapture reports whether the QEMU at a socket has been refused a write since the volume's latest capture.
 // The caller must hold lockCapture.
 func hasRunSinceCapture(ctx context.Context, v *volume.Volume, socket string) bool {
-	writer := v.RefusedWriter()
+	writer := v.Refusals.Writer()
 	if writer == 0 {
 		return false
 	}
@@ -74,6 +74,6 @@ func hasRunSinceCapture(ctx context.Context, v *volume.Volume, socket string) bo
 
 // noteCaptured is called when a capture ends, since only by then have all of the VM's writes had their answers.
 func (a *agent) noteCaptured(v *volume.Volume, wasLast bool) {
-	v.NoteRefusedWriter(0)
+	v.Refusals.NoteWriter(0)
 	_ = a.vms.Update(v, func(r *vm.Record) { r.Leaving = wasLast }) // Otherwise only its own checkpoints resume it.
 }

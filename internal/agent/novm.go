@@ -30,21 +30,21 @@ type stateSum [sha256.Size]byte
 
 // captureWithoutVM takes a checkpoint of the disks alone. Its memory file is all zeros, and only gives the
 // next VM its size. The volume keeps the state file, because the checkpoint may fail.
-func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (captured, error) {
-	checkpoint, err := a.fs.Freeze(ctx, v)
+func (sv *savedVMs) captureWithoutVM(ctx context.Context, v *volume.Volume) (captured, error) {
+	checkpoint, err := sv.a.fs.Freeze(ctx, v)
 	if err != nil {
 		return captured{}, err
 	}
-	if err := a.refuseStateThatStays(ctx, checkpoint); err != nil {
+	if err := sv.refuseStateThatStays(ctx, checkpoint); err != nil {
 		checkpoint.Discard()
 		return captured{}, err
 	}
 	// What is removed from a checkpoint leaves the volume too, unless it has been written since the
 	// freeze. So we write the files again, with the bytes that they have.
-	sum, err := a.readVMFiles(ctx, v, true)
+	sum, err := sv.readVMFiles(ctx, v, true)
 	memory := vmMemoryOf(v)
 	if err == nil {
-		err = a.fs.Exclusively(v, memory, func(file *volume.File) error { return checkpoint.Keep(ctx, file) })
+		err = sv.a.fs.Exclusively(v, memory, func(file *volume.File) error { return checkpoint.Keep(ctx, file) })
 	}
 	if err == nil {
 		err = leaveOutVMFiles(checkpoint)
@@ -57,14 +57,14 @@ func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (capture
 }
 
 // refuseStateThatStays returns an error if leaveOutVMFiles may not rid a checkpoint of its saved VM.
-func (a *agent) refuseStateThatStays(ctx context.Context, checkpoint *volume.Checkpoint) error {
+func (sv *savedVMs) refuseStateThatStays(ctx context.Context, checkpoint *volume.Checkpoint) error {
 	v := checkpoint.Volume()
 	names, err := shownNames(checkpoint)
 	if err != nil {
 		return err
 	}
 	otherState, err := findOtherState(ctx, checkpoint)
-	if otherState != "" || a.mayHaveUnknownState(v, names) {
+	if otherState != "" || sv.mayHaveUnknownState(v, names) {
 		return api.Errorf(api.InvalidArgument,
 			"volume %s may have a saved VM, but has no file called %s to leave out; remove its state yourself if it has one, and give --as-is",
 			v.Name(), vmm.StateFile)
@@ -97,34 +97,34 @@ func vmMemoryOf(v *volume.Volume) string {
 }
 
 // mayHaveUnknownState reports whether a volume may have a VM's state under another name than the usual one.
-func (a *agent) mayHaveUnknownState(v *volume.Volume, names []string) bool {
-	if slices.Contains(names, vmm.StateFile) || a.vms.Of(v).VMM.Socket.QMP != "" {
+func (sv *savedVMs) mayHaveUnknownState(v *volume.Volume, names []string) bool {
+	if slices.Contains(names, vmm.StateFile) || sv.a.vms.Of(v).VMM.Socket.QMP != "" {
 		return false
 	}
-	isKnownToHaveNone := v.File(noVMFile) != nil && a.fs.MemoryWriter(v) != volumefs.UnknownWriter
-	return !isKnownToHaveNone && a.mayHaveVMMemory(v) && hasRoomForState(names)
+	isKnownToHaveNone := v.File(noVMFile) != nil && sv.a.fs.MemoryWriter(v) != volumefs.UnknownWriter
+	return !isKnownToHaveNone && sv.mayHaveVMMemory(v) && hasRoomForState(names)
 }
 
 // dropVM removes from a volume the saved VM that a published checkpoint has left out, so that the
 // volume boots as its snapshot does. It keeps a VM that has been saved since.
-func (a *agent) dropVM(ctx context.Context, v *volume.Volume, leftOut stateSum) error {
-	unlock, err := a.lockCapture(ctx, v)
+func (sv *savedVMs) dropVM(ctx context.Context, v *volume.Volume, leftOut stateSum) error {
+	unlock, err := sv.a.lockCapture(ctx, v)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	sum, err := a.readVMFiles(ctx, v, false)
+	sum, err := sv.readVMFiles(ctx, v, false)
 	if err != nil || sum != leftOut {
 		return err
 	}
-	return errors.Join(a.fs.RemoveFile(v, vmm.StateFile), a.fs.RemoveFile(v, vmm.DescriptionFile))
+	return errors.Join(sv.a.fs.RemoveFile(v, vmm.StateFile), sv.a.fs.RemoveFile(v, vmm.DescriptionFile))
 }
 
 // readVMFiles hashes a volume's vmFiles. With rewrite, it also writes back all that it reads.
-func (a *agent) readVMFiles(ctx context.Context, v *volume.Volume, rewrite bool) (stateSum, error) {
+func (sv *savedVMs) readVMFiles(ctx context.Context, v *volume.Volume, rewrite bool) (stateSum, error) {
 	hash := sha256.New()
 	for _, name := range vmFiles {
-		err := a.fs.Exclusively(v, name, func(file *volume.File) error {
+		err := sv.a.fs.Exclusively(v, name, func(file *volume.File) error {
 			fmt.Fprintln(hash, name, file.Size())
 			return readThrough(ctx, file, hash, rewrite)
 		})

@@ -22,41 +22,44 @@ import (
 // MaxSocketPath is the longest path that a Unix socket can have.
 const MaxSocketPath = 107
 
-// qemuWorkDir returns the directory that holds captured pages, the notes that mark paused VMs, and
-// the qemuDir of each volume that has one.
-func (a *agent) qemuWorkDir() string { return filepath.Join(a.State, "qemu") }
+// qemus prepares volumes for QEMU, captures their VMs, and resumes those that a fault has left stopped.
+type qemus struct{ a *agent }
 
-// qemuDir returns a directory that exists once a volume has been prepared for QEMU. Unlike the
+// workDir returns the directory that holds captured pages, the notes that mark paused VMs, and
+// the dir of each volume that has one.
+func (q *qemus) workDir() string { return filepath.Join(q.a.State, "qemu") }
+
+// dir returns a directory that exists once a volume has been prepared for QEMU. Unlike the
 // socket in it, the directory remains after QEMU exits.
-func (a *agent) qemuDir(v *volume.Volume) string {
-	return filepath.Join(a.qemuWorkDir(), fmt.Sprint(v.ID()))
+func (q *qemus) dir(v *volume.Volume) string {
+	return filepath.Join(q.workDir(), fmt.Sprint(v.ID()))
 }
 
-func (a *agent) hasHadQEMU(v *volume.Volume) bool {
-	_, err := os.Stat(a.qemuDir(v))
+func (q *qemus) hasHad(v *volume.Volume) bool {
+	_, err := os.Stat(q.dir(v))
 	return err == nil
 }
 
-func (a *agent) qemuSocket(v *volume.Volume) string { return filepath.Join(a.qemuDir(v), "qmp") }
+func (q *qemus) socket(v *volume.Volume) string { return filepath.Join(q.dir(v), "qmp") }
 
-func (a *agent) preparedQEMU(v *volume.Volume) vm.VMM {
-	return vm.VMM{Socket: vm.Socket{QMP: a.qemuSocket(v)}}
+func (q *qemus) prepared(v *volume.Volume) vm.VMM {
+	return vm.VMM{Socket: vm.Socket{QMP: q.socket(v)}}
 }
 
-// qemuCheck returns Records.Check for the QEMU at a socket.
-func (a *agent) qemuCheck(v *volume.Volume, socket string) func(context.Context, int) error {
-	if socket == a.qemuSocket(v) {
+// check returns Records.Check for the QEMU at a socket.
+func (q *qemus) check(v *volume.Volume, socket string) func(context.Context, int) error {
+	if socket == q.socket(v) {
 		return nil // whoever listens there is the volume's QEMU
 	}
-	return func(ctx context.Context, pid int) error { return a.vms.Check(ctx, v, pid) }
+	return func(ctx context.Context, pid int) error { return q.a.vms.Check(ctx, v, pid) }
 }
 
-// isQEMURunning reports whether a volume's attached QEMU runs, or one listens on its socket.
-func (a *agent) isQEMURunning(v *volume.Volume) bool {
-	if attached := a.vms.Of(v).VMM; attached.Socket.QMP != "" && attached.Process.IsAlive() {
+// isRunning reports whether a volume's attached QEMU runs, or one listens on its socket.
+func (q *qemus) isRunning(v *volume.Volume) bool {
+	if attached := q.a.vms.Of(v).VMM; attached.Socket.QMP != "" && attached.Process.IsAlive() {
 		return true
 	}
-	conn, err := net.Dial("unix", a.qemuSocket(v))
+	conn, err := net.Dial("unix", q.socket(v))
 	if err != nil {
 		return errors.Is(err, unix.EAGAIN) // its queue of connections is full
 	}
@@ -64,37 +67,38 @@ func (a *agent) isQEMURunning(v *volume.Volume) bool {
 	return true
 }
 
-func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*api.PrepareQemuResponse, error) {
-	unlock, err := a.lockName(ctx, req.Name)
+func (q *qemus) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*api.PrepareQemuResponse, error) {
+	unlock, err := q.a.lockName(ctx, req.Name)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	v, err := a.findVolume(req.Name, req.Id)
+	v, err := q.a.findVolume(req.Name, req.Id)
 	if err != nil {
 		return nil, err
 	}
-	return a.prepareQEMU(ctx, v, req)
+	return q.prepare(ctx, v, req)
 }
 
-// prepareQEMU needs the lock of the volume's name.
-func (a *agent) prepareQEMU(ctx context.Context, v *volume.Volume, req *api.PrepareQemuRequest) (_ *api.PrepareQemuResponse, err error) {
+// prepare needs the lock of the volume's name.
+func (q *qemus) prepare(ctx context.Context, v *volume.Volume, req *api.PrepareQemuRequest) (_ *api.PrepareQemuResponse, err error) {
+	a := q.a
 	image := v.Mapped()
 	if image == nil {
 		return nil, api.Errorf(api.InvalidArgument, "volume %s has no memory file", req.Name)
 	}
-	if excess := len(a.qemuSocket(v)) - MaxSocketPath; excess > 0 {
+	if excess := len(q.socket(v)) - MaxSocketPath; excess > 0 {
 		return nil, api.Errorf(api.InvalidArgument, "QEMU's socket does not fit in %s; give the agent a --state that is %d characters shorter", a.State, excess)
 	}
 	// We refuse to prepare for a second QEMU, because it would replace the first one's socket
 	// before it failed to start. One that does not listen yet is known only by its lock (vmm.LockMonitor).
-	if a.isQEMURunning(v) {
+	if q.isRunning(v) {
 		return nil, api.Errorf(api.AlreadyExists, "QEMU is running on volume %s; for another VM, open another volume", req.Name)
 	}
 	resp := &api.PrepareQemuResponse{
 		Memory:      filepath.Join(a.path(v), image.Name()),
 		MemoryBytes: image.Size(),
-		Socket:      a.qemuSocket(v),
+		Socket:      q.socket(v),
 	}
 	if v.File(vmm.StateFile) != nil {
 		resp.State = filepath.Join(a.path(v), vmm.StateFile)
@@ -112,15 +116,15 @@ func (a *agent) prepareQEMU(ctx context.Context, v *volume.Volume, req *api.Prep
 	if other := a.vms.Of(v).VMM; other.Socket.Firecracker != "" && other.Process.IsAlive() {
 		return nil, api.Errorf(api.AlreadyExists, "a Firecracker is running on volume %s; for another VM, open another volume", req.Name)
 	}
-	if resp.State != "" && !a.hasHadQEMU(v) {
+	if resp.State != "" && !q.hasHad(v) {
 		if err := a.fs.WatchState(v); err != nil {
 			return nil, err
 		}
 	}
-	if err := os.MkdirAll(a.qemuDir(v), 0o700); err != nil {
+	if err := os.MkdirAll(q.dir(v), 0o700); err != nil {
 		return nil, err
 	}
-	return resp, a.vms.Begin(v, a.preparedQEMU(v))
+	return resp, a.vms.Begin(v, q.prepared(v))
 }
 
 // checkResumable is checkFit, and also refuses a volume whose saved VM is older than its disks.
@@ -164,8 +168,8 @@ func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.Ope
 	if _, isRefusal := api.StatedReason(misfit); !isRefusal {
 		return misfit
 	}
-	_ = v.ForgetOpening() // so that a repeat hears of the misfit too; another repeat may have done this
-	_, err := a.CloseVolume(ctx, &api.CloseVolumeRequest{Name: v.Name(), Id: v.ID(), Discard: true})
+	_ = v.Receipts.ForgetOpening() // so that a repeat hears of the misfit too; another repeat may have done this
+	_, err := a.closer.CloseVolume(ctx, &api.CloseVolumeRequest{Name: v.Name(), Id: v.ID(), Discard: true})
 	if err != nil {
 		return err
 	}
@@ -176,7 +180,7 @@ func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.Ope
 func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (captured, error) {
 	switch socket := a.vms.Of(v).DefaultSocket(); {
 	case socket.QMP != "":
-		return a.captureQEMU(ctx, v, socket.QMP, req.Last)
+		return a.qemus.capture(ctx, v, socket.QMP, req.Last)
 	case socket.Firecracker != "":
 		return a.captureFirecracker(ctx, v, &api.Firecracker{Socket: socket.Firecracker}, req.Last)
 	}
@@ -194,7 +198,7 @@ func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.C
 		return captured{}, err
 	}
 	if !req.AsIs {
-		err = a.refuseSavedVM(ctx, checkpoint)
+		err = a.savedVMs.refuseSavedVM(ctx, checkpoint)
 	} else if v.File(noVMFile) != nil {
 		err = checkpoint.RemoveFile(noVMFile)
 	}
@@ -205,7 +209,8 @@ func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.C
 	return captured{checkpoint: checkpoint}, nil
 }
 
-func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string, last bool) (captured, error) {
+func (q *qemus) capture(ctx context.Context, v *volume.Volume, socket string, last bool) (captured, error) {
+	a := q.a
 	if err := refuseOtherState(ctx, v, v); err != nil { // this spares the VM a pause
 		return captured{}, err
 	}
@@ -215,7 +220,7 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 	if a.device == 0 {
 		return captured{}, fmt.Errorf("%s is not mounted", a.Mount)
 	}
-	err := a.takeMemoryForQEMU(v)
+	err := q.takeMemory(v)
 	if err != nil {
 		return captured{}, err
 	}
@@ -223,11 +228,11 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 	if err != nil {
 		return captured{}, err
 	}
-	checkpoint, stats, err := a.captureQEMUEitherWay(ctx, v, vmm.QEMUOptions{
-		QMP: socket, Files: a.filesOf(v), WorkDir: a.qemuWorkDir(), Allowance: a.captures, Last: last,
+	checkpoint, stats, err := q.captureEitherWay(ctx, v, vmm.QEMUOptions{
+		QMP: socket, Files: a.filesOf(v), WorkDir: q.workDir(), Allowance: a.captures, Last: last,
 		Begin: func() error { return a.fs.NoteCapture(v) }, Freeze: watch.Freeze,
-		Check: a.qemuCheck(v, socket), Suspending: suspending[*vmm.QEMUControl](a, v),
-		AddOutput: func(output vmm.Output) (string, func()) { return a.addOutput(v, output) },
+		Check: q.check(v, socket), Suspending: suspending[*vmm.QEMUControl](a, v),
+		AddOutput: func(output vmm.Output) (string, func()) { return q.addOutput(v, output) },
 	})
 	if errors.Is(err, vmm.ErrNotRunning) {
 		return captured{}, fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
@@ -246,26 +251,26 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 	return captured{checkpoint: checkpoint, stats: stats}, nil
 }
 
-func (a *agent) addOutput(v *volume.Volume, output vmm.Output) (path string, remove func()) {
-	name, remove := a.fs.AddPort(v, volumefs.Port{
+func (q *qemus) addOutput(v *volume.Volume, output vmm.Output) (path string, remove func()) {
+	name, remove := q.a.fs.AddPort(v, volumefs.Port{
 		PID: output.PID, Closing: output.Closing,
 		Writing: func(_ int, data []byte, _ int64) bool { return output.Writing(data) },
 	})
-	return filepath.Join(a.path(v), name), remove
+	return filepath.Join(q.a.path(v), name), remove
 }
 
-// takeMemoryForQEMU makes sure that a capture replaces whatever others have written to the memory diff.
+// takeMemory makes sure that a capture replaces whatever others have written to the memory diff.
 // QEMU never sees those pages.
-func (a *agent) takeMemoryForQEMU(v *volume.Volume) error {
-	writer := a.fs.MemoryWriter(v)
+func (q *qemus) takeMemory(v *volume.Volume) error {
+	writer := q.a.fs.MemoryWriter(v)
 	if writer != "" && writer != vmm.QEMU {
-		a.trackers.Forget(v)
+		q.a.trackers.Forget(v)
 		err := vmm.ForgetCaptured(v)
 		if err != nil {
 			return err
 		}
 	}
-	return a.fs.SetMemoryWriter(v, vmm.QEMU)
+	return q.a.fs.SetMemoryWriter(v, vmm.QEMU)
 }
 
 // filesOf returns the device and inode numbers by which a volume's files can be recognised in
@@ -277,12 +282,12 @@ func (a *agent) filesOf(v *volume.Volume) vmm.Files {
 }
 
 // resumeInterrupted resumes the VMs that an earlier server had paused when it died.
-func (a *agent) resumeInterrupted(ctx context.Context) error {
-	err := os.MkdirAll(a.qemuWorkDir(), 0o700)
+func (q *qemus) resumeInterrupted(ctx context.Context) error {
+	err := os.MkdirAll(q.workDir(), 0o700)
 	if err != nil {
 		return err
 	}
-	interruptions, err := vmm.Interruptions(a.qemuWorkDir())
+	interruptions, err := vmm.Interruptions(q.workDir())
 	for _, interruption := range interruptions {
 		go func() {
 			for delay := 10 * time.Millisecond; ; delay = min(2*delay, time.Minute) {
@@ -290,7 +295,7 @@ func (a *agent) resumeInterrupted(ctx context.Context) error {
 				if err == nil {
 					return
 				}
-				a.Log.Error("cannot resume a VM that was paused for a checkpoint", "error", err)
+				q.a.Log.Error("cannot resume a VM that was paused for a checkpoint", "error", err)
 				if !clock.Sleep(ctx, delay) {
 					return
 				}

@@ -12,7 +12,7 @@ import (
 
 // captureRecovered takes the checkpoint of a volume that has only what was synced before a crash of the
 // machine. The request must say that it wants no VM, so that nobody gets those files in place of a running one's.
-func (a *agent) captureRecovered(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (captured, error) {
+func (sv *savedVMs) captureRecovered(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (captured, error) {
 	isAsIs := req.Vmm == nil && req.AsIs
 	if !isAsIs && req.GetNoVm() == nil {
 		return captured{}, v.Broken()
@@ -23,7 +23,7 @@ func (a *agent) captureRecovered(ctx context.Context, v *volume.Volume, req *api
 	}
 	memory := v.LostMemory()
 	if isAsIs && memory == "" {
-		c, err := a.captureUnnamed(ctx, v, req)
+		c, err := sv.a.captureUnnamed(ctx, v, req)
 		if err != nil {
 			return captured{}, err
 		}
@@ -43,7 +43,7 @@ func (a *agent) captureRecovered(ctx context.Context, v *volume.Volume, req *api
 	case otherState == "" && !state.mayBeData && isAsIs: // the memory is lost, so the files cannot be saved as they were
 		return captured{}, v.Broken()
 	case memory == "":
-		return a.captureWithoutVM(ctx, v)
+		return sv.captureWithoutVM(ctx, v)
 	}
 	checkpoint, err := v.Freeze()
 	if err != nil {
@@ -63,7 +63,8 @@ func (a *agent) captureRecovered(ctx context.Context, v *volume.Volume, req *api
 }
 
 // dropOnceConfirmed closes a volume of an earlier boot as soon as the catalog says that it is wholly saved.
-func (a *agent) dropOnceConfirmed(ctx context.Context, v *volume.Volume) {
+func (sv *savedVMs) dropOnceConfirmed(ctx context.Context, v *volume.Volume) {
+	a := sv.a
 	const firstPause, longestPause = 100 * time.Millisecond, 10 * time.Second
 	for pause := firstPause; v.AwaitsConfirmation() && clock.Sleep(ctx, pause); pause = min(2*pause, longestPause) {
 		if !v.IsConfirmedAfterReboot(ctx) {
@@ -73,9 +74,9 @@ func (a *agent) dropOnceConfirmed(ctx context.Context, v *volume.Volume) {
 		if err != nil {
 			continue
 		}
-		if v.AwaitsConfirmation() && a.describeUse(v) == "" { // its owner may have begun to save it
+		if v.AwaitsConfirmation() && a.closer.describeUse(v) == "" { // its owner may have begun to save it
 			a.Log.Info("dropping a saved volume of an earlier boot", "volume", v.Name())
-			if err := a.removeVolume(ctx, v); err != nil {
+			if err := a.closer.removeVolume(ctx, v); err != nil {
 				a.Log.Warn("a saved volume cannot be dropped, so close it", "volume", v.Name(), "error", err)
 			}
 		}

@@ -13,7 +13,7 @@ import (
 
 // repeatsOpening reports whether req repeats the request that has made a volume.
 func repeatsOpening(v *volume.Volume, req volumeRequest) bool {
-	recorded, has := v.Opening().Asked().(volumeRequest)
+	recorded, has := v.Receipts.Opening().Asked().(volumeRequest)
 	return has && proto.Equal(essenceOf(recorded), essenceOf(req))
 }
 

@@ -56,7 +56,7 @@ func (a *agent) rollBack(ctx context.Context, req *api.RollBackVolumeRequest) (*
 		return nil, err
 	}
 	defer unlock()
-	if _, isSuspending := a.suspensions.Load(old); isSuspending {
+	if _, isSuspending := a.suspender.controls.Load(old); isSuspending {
 		return nil, api.Errorf(api.VolumeInUse, "volume %s is being suspended", req.Name)
 	}
 	o := volume.RollbackOptions{Snapshot: req.GetSnapshot(), Grant: req.Grant, Token: captureToken(req.Token), Labels: req.Labels, Receipt: opening}
@@ -64,7 +64,7 @@ func (a *agent) rollBack(ctx context.Context, req *api.RollBackVolumeRequest) (*
 		o.Capture = captureToken(req.GetCapture())
 	}
 	o.Prepare = func(id uint64) error {
-		if err := a.copySchedule(old, id); err != nil {
+		if err := a.schedules.copy(old, id); err != nil {
 			return err
 		}
 		return a.endUse(ctx, old)
@@ -73,23 +73,23 @@ func (a *agent) rollBack(ctx context.Context, req *api.RollBackVolumeRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	_ = v.SpendToken() // its close tries again
+	_ = v.Receipts.SpendToken() // its close tries again
 	a.prefetcher.Forget(old)
 	a.fs.Remove(old)
 	a.fs.Add(v)
 	a.prefetcher.Start(v)
-	if a.scheduleOf(old) != nil {
-		a.reportSchedule(v, a.adoptSchedule(v))
+	if a.schedules.of(old) != nil {
+		a.schedules.report(v, a.schedules.adopt(v))
 	}
-	if err := errors.Join(a.starter.end(old), a.forgetVolume(old)); err != nil {
+	if err := errors.Join(a.starter.end(old), a.closer.forgetVolume(old)); err != nil {
 		a.Log.Warn("some notes from before a rollback stay until the agent restarts", "volume", v.Name(), "error", err)
 	}
 	return v, nil
 }
 
-// copySchedule gives the volume with an ID the schedule of another, if that has one.
-func (a *agent) copySchedule(from *volume.Volume, id uint64) error {
-	req := proto.CloneOf(a.scheduleOf(from))
+// copy gives the volume with an ID the schedule of another, if that has one.
+func (sc *scheduler) copy(from *volume.Volume, id uint64) error {
+	req := proto.CloneOf(sc.of(from))
 	if req == nil {
 		return nil
 	}
@@ -98,11 +98,11 @@ func (a *agent) copySchedule(from *volume.Volume, id uint64) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(a.schedulesDir(), fmt.Sprint(id))
+	path := filepath.Join(sc.dir(), fmt.Sprint(id))
 	if err := dirs.WriteFile(path, encoded); err != nil {
 		return err
 	}
-	if info, err := os.Stat(a.schedulePath(from)); err == nil { // so that no run of rollbacks puts the next checkpoint off
+	if info, err := os.Stat(sc.path(from)); err == nil { // so that no run of rollbacks puts the next checkpoint off
 		_ = os.Chtimes(path, info.ModTime(), info.ModTime())
 	}
 	return nil
@@ -122,11 +122,11 @@ func (a *agent) endUse(ctx context.Context, v *volume.Volume) error {
 		tries = exitTries
 	}
 	for range tries {
-		if use := awaitNoUser(ctx, v, a.describeUsers); use == "" {
+		if use := awaitNoUser(ctx, v, a.closer.describeUsers); use == "" {
 			return nil
 		}
 	}
-	return api.Errorf(api.VolumeInUse, "%s; end that first", cmp.Or(a.describeUsers(v), "it was in use"))
+	return api.Errorf(api.VolumeInUse, "%s; end that first", cmp.Or(a.closer.describeUsers(v), "it was in use"))
 }
 
 func (a *agent) killOnlyVMM(ctx context.Context, v *volume.Volume, pid int) error {

@@ -19,6 +19,9 @@ type fileSource interface {
 	Contents() (volume.Contents, error)
 }
 
+// savedVMs keeps a checkpoint that captures no VM from having a saved one that no longer fits its disks.
+type savedVMs struct{ a *agent }
+
 // shownSizes returns the sizes of the files other than Tidemark's own.
 func shownSizes(contents volume.Contents) map[string]int64 {
 	sizes := contents.Sizes()
@@ -38,22 +41,22 @@ func shownNames(checkpoint *volume.Checkpoint) ([]string, error) {
 
 // mayHaveSavedVM reports whether some files of a volume may have the memory of a VM that somebody could resume. A
 // snapshot that was pushed has no description of its VMM, so its files and their users are the only signs.
-func (a *agent) mayHaveSavedVM(v *volume.Volume, names []string) bool {
+func (sv *savedVMs) mayHaveSavedVM(v *volume.Volume, names []string) bool {
 	hasMemory := v.Mapped() != nil || slices.Contains(names, defaultMemory)
 	if hasMemory && slices.Contains(names, vmm.StateFile) {
 		return true
 	}
 	// A Firecracker's state may even be outside the volume.
-	return a.mayHaveVMMemory(v) && (a.fs.HasHadFirecracker(v) || hasRoomForState(names))
+	return sv.mayHaveVMMemory(v) && (sv.a.fs.HasHadFirecracker(v) || hasRoomForState(names))
 }
 
 // mayHaveVMMemory reports whether a volume's memory file may be more than a VM's size, or plain data.
-func (a *agent) mayHaveVMMemory(v *volume.Volume) bool {
+func (sv *savedVMs) mayHaveVMMemory(v *volume.Volume) bool {
 	image := v.Mapped()
 	if image == nil {
-		return v.File(defaultMemory) != nil && a.fs.HasHadFirecracker(v)
+		return v.File(defaultMemory) != nil && sv.a.fs.HasHadFirecracker(v)
 	}
-	return image.Head() != "" || a.fs.MemoryWriter(v) != "" && a.fs.HasHadFirecracker(v)
+	return image.Head() != "" || sv.a.fs.MemoryWriter(v) != "" && sv.a.fs.HasHadFirecracker(v)
 }
 
 // hasRoomForState reports whether a volume with a memory file has enough others for a disk and a
@@ -118,14 +121,14 @@ func refuseOtherState(ctx context.Context, v *volume.Volume, source fileSource) 
 }
 
 // refuseSavedVM returns an error if a checkpoint of a volume's files alone could pair a saved VM with newer disks.
-func (a *agent) refuseSavedVM(ctx context.Context, checkpoint *volume.Checkpoint) error {
+func (sv *savedVMs) refuseSavedVM(ctx context.Context, checkpoint *volume.Checkpoint) error {
 	const danger = "the memory and the state of a saved VM, which would be older than its disks"
 	v := checkpoint.Volume()
 	names, err := shownNames(checkpoint)
 	if err != nil {
 		return err
 	}
-	if a.mayHaveSavedVM(v, names) {
+	if sv.mayHaveSavedVM(v, names) {
 		return api.Errorf(api.InvalidArgument, "volume %s may have %s; "+
 			"name its VMM with --firecracker or --qmp, leave the VM out with --no-vm, or give --as-is if you have made the files match", v.Name(), danger)
 	}

@@ -40,36 +40,42 @@ type schedule struct {
 	stop func()
 }
 
-func (a *agent) schedulesDir() string { return filepath.Join(a.State, "schedules") }
+// A scheduler keeps the volumes' schedules.
+type scheduler struct {
+	a        *agent
+	byVolume sync.Map // a schedule by its volume's ID; a change needs the lock of the volume's name
+}
 
-func (a *agent) schedulePath(v *volume.Volume) string {
-	return filepath.Join(a.schedulesDir(), fmt.Sprint(v.ID()))
+func (sc *scheduler) dir() string { return filepath.Join(sc.a.State, "schedules") }
+
+func (sc *scheduler) path(v *volume.Volume) string {
+	return filepath.Join(sc.dir(), fmt.Sprint(v.ID()))
 }
 
 func scheduleKey(v *volume.Volume) string { return fmt.Sprint("schedule/", v.ID()) }
 
-// scheduleOf returns the request that is in force for a volume, or nil.
-func (a *agent) scheduleOf(v *volume.Volume) *api.ScheduleCheckpointsRequest {
-	if s, found := a.schedules.Load(v.ID()); found {
+// of returns the request that is in force for a volume, or nil.
+func (sc *scheduler) of(v *volume.Volume) *api.ScheduleCheckpointsRequest {
+	if s, found := sc.byVolume.Load(v.ID()); found {
 		return s.(schedule).request
 	}
 	return nil
 }
 
-func (a *agent) ScheduleCheckpoints(ctx context.Context, req *api.ScheduleCheckpointsRequest) (*api.ScheduleCheckpointsResponse, error) {
+func (sc *scheduler) ScheduleCheckpoints(ctx context.Context, req *api.ScheduleCheckpointsRequest) (*api.ScheduleCheckpointsResponse, error) {
 	inRange := req.EveryMs >= shortestInterval.Milliseconds() && req.EveryMs <= longestInterval.Milliseconds()
 	if req.EveryMs != 0 && !inRange {
 		return nil, api.Errorf(api.InvalidArgument, "every_ms: give between a second and a year, or 0 to end the schedule")
 	}
-	if err := a.checkRepeatable(ctx, req.Checkpoint); err != nil {
+	if err := sc.a.checkRepeatable(ctx, req.Checkpoint); err != nil {
 		return nil, err
 	}
-	unlock, err := a.lockName(ctx, req.Checkpoint.Name)
+	unlock, err := sc.a.lockName(ctx, req.Checkpoint.Name)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	v, err := a.findVolume(req.Checkpoint.Name, req.Checkpoint.Id)
+	v, err := sc.a.findVolume(req.Checkpoint.Name, req.Checkpoint.Id)
 	if err != nil {
 		return nil, err
 	}
@@ -80,9 +86,9 @@ func (a *agent) ScheduleCheckpoints(ctx context.Context, req *api.ScheduleCheckp
 	req.Checkpoint.Id = v.ID()
 	req.Checkpoint.StartedUnixMs = 0
 	if req.EveryMs == 0 {
-		err = a.endSchedule(v)
-	} else if !proto.Equal(req, a.scheduleOf(v)) {
-		err = a.setSchedule(v, req)
+		err = sc.end(v)
+	} else if !proto.Equal(req, sc.of(v)) {
+		err = sc.set(v, req)
 	}
 	return &api.ScheduleCheckpointsResponse{}, err
 }
@@ -105,48 +111,48 @@ func (a *agent) checkRepeatable(ctx context.Context, req *api.CheckpointVolumeRe
 	return a.awaitReady(ctx)
 }
 
-func (a *agent) setSchedule(v *volume.Volume, req *api.ScheduleCheckpointsRequest) error {
+func (sc *scheduler) set(v *volume.Volume, req *api.ScheduleCheckpointsRequest) error {
 	encoded, err := proto.Marshal(req)
 	if err == nil {
-		err = dirs.Make(filepath.Dir(a.schedulePath(v)))
+		err = dirs.Make(filepath.Dir(sc.path(v)))
 	}
 	if err == nil {
-		err = dirs.WriteFile(a.schedulePath(v), encoded)
+		err = dirs.WriteFile(sc.path(v), encoded)
 	}
 	if err == nil {
-		a.stopSchedule(v)
-		a.startSchedule(v, req, 0)
+		sc.stop(v)
+		sc.start(v, req, 0)
 	}
 	return err
 }
 
-func (a *agent) endSchedule(v *volume.Volume) error {
-	a.stopSchedule(v)
-	return os.RemoveAll(a.schedulePath(v))
+func (sc *scheduler) end(v *volume.Volume) error {
+	sc.stop(v)
+	return os.RemoveAll(sc.path(v))
 }
 
-func (a *agent) stopSchedule(v *volume.Volume) {
-	if s, found := a.schedules.LoadAndDelete(v.ID()); found {
+func (sc *scheduler) stop(v *volume.Volume) {
+	if s, found := sc.byVolume.LoadAndDelete(v.ID()); found {
 		s.(schedule).stop()
 	}
-	a.health.Clear(scheduleKey(v))
+	sc.a.health.Clear(scheduleKey(v))
 }
 
-// adoptSchedules goes on with the schedules of the last server.
-func (a *agent) adoptSchedules() {
-	for _, v := range a.manager.Volumes() {
-		if err := a.adoptSchedule(v); !errors.Is(err, fs.ErrNotExist) {
-			a.reportSchedule(v, err)
+// adoptAll goes on with the schedules of the last server.
+func (sc *scheduler) adoptAll() {
+	for _, v := range sc.a.manager.Volumes() {
+		if err := sc.adopt(v); !errors.Is(err, fs.ErrNotExist) {
+			sc.report(v, err)
 		}
 	}
 }
 
-func (a *agent) adoptSchedule(v *volume.Volume) error {
-	info, err := os.Stat(a.schedulePath(v))
+func (sc *scheduler) adopt(v *volume.Volume) error {
+	info, err := os.Stat(sc.path(v))
 	if err != nil {
 		return err
 	}
-	encoded, err := os.ReadFile(a.schedulePath(v))
+	encoded, err := os.ReadFile(sc.path(v))
 	if err != nil {
 		return err
 	}
@@ -154,15 +160,15 @@ func (a *agent) adoptSchedule(v *volume.Volume) error {
 	if proto.Unmarshal(encoded, req) != nil || req.EveryMs < shortestInterval.Milliseconds() {
 		return errors.New("the schedule's file is damaged; set the schedule again")
 	}
-	a.startSchedule(v, req, max(0, time.Since(info.ModTime())))
+	sc.start(v, req, max(0, time.Since(info.ModTime())))
 	return nil
 }
 
-// startSchedule begins a schedule, of whose first interval some time has elapsed.
-func (a *agent) startSchedule(v *volume.Volume, req *api.ScheduleCheckpointsRequest, elapsed time.Duration) {
+// start begins a schedule, of whose first interval some time has elapsed.
+func (sc *scheduler) start(v *volume.Volume, req *api.ScheduleCheckpointsRequest, elapsed time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var reporting sync.Mutex
-	a.schedules.Store(v.ID(), schedule{req, func() {
+	sc.byVolume.Store(v.ID(), schedule{req, func() {
 		reporting.Lock()
 		defer reporting.Unlock()
 		cancel()
@@ -171,10 +177,10 @@ func (a *agent) startSchedule(v *volume.Volume, req *api.ScheduleCheckpointsRequ
 	go func() {
 		retry := firstRetry
 		for wait := every - elapsed; clock.Sleep(ctx, wait); {
-			err := a.saveOnSchedule(ctx, v, req.Checkpoint)
+			err := sc.save(ctx, v, req.Checkpoint)
 			reporting.Lock()
 			if ctx.Err() == nil {
-				a.reportSchedule(v, err)
+				sc.report(v, err)
 			}
 			reporting.Unlock()
 			if err != nil {
@@ -183,12 +189,13 @@ func (a *agent) startSchedule(v *volume.Volume, req *api.ScheduleCheckpointsRequ
 				continue
 			}
 			wait, retry = every, firstRetry
-			_ = os.Chtimes(a.schedulePath(v), time.Time{}, time.Now()) // otherwise the next server saves early
+			_ = os.Chtimes(sc.path(v), time.Time{}, time.Now()) // otherwise the next server saves early
 		}
 	}()
 }
 
-func (a *agent) saveOnSchedule(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) error {
+func (sc *scheduler) save(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) error {
+	a := sc.a
 	unlock, err := a.lockSaving(ctx, v.Name())
 	if err != nil {
 		return err
@@ -198,7 +205,7 @@ func (a *agent) saveOnSchedule(ctx context.Context, v *volume.Volume, req *api.C
 		return nil // only its owner can say that the files of a crash are wanted, and its error asks for that
 	}
 	req = proto.CloneOf(req)
-	if a.overlooksFirecracker(v, req) {
+	if sc.overlooksFirecracker(v, req) {
 		// The checkpoint of one that was not attached is refused, and so reported.
 		if attached := a.vms.Of(v).VMM; attached.Socket.Firecracker != "" && attached.Process.IsAlive() {
 			where := &api.Firecracker{Socket: attached.Socket.Firecracker, Directory: attached.Directory}
@@ -208,7 +215,7 @@ func (a *agent) saveOnSchedule(ctx context.Context, v *volume.Volume, req *api.C
 		if err := a.fs.CollectStores(ctx, v); err != nil {
 			return err
 		}
-		if isNeeded, err := v.NeedsCheckpoint(ctx); !isNeeded {
+		if isNeeded, err := v.Unsaved.NeedsCheckpoint(ctx); !isNeeded {
 			return err
 		}
 	}
@@ -217,25 +224,25 @@ func (a *agent) saveOnSchedule(ctx context.Context, v *volume.Volume, req *api.C
 }
 
 // overlooksFirecracker reports whether a request says nothing about a saved VM that a Firecracker is running.
-func (a *agent) overlooksFirecracker(v *volume.Volume, req *api.CheckpointVolumeRequest) bool {
+func (sc *scheduler) overlooksFirecracker(v *volume.Volume, req *api.CheckpointVolumeRequest) bool {
 	isSilent := req.Vmm == nil && !req.AsIs
 	var names []string
 	for _, file := range v.Files() {
 		names = append(names, file.Name())
 	}
-	return isSilent && a.fs.RunningFirecracker(v) != 0 && a.mayHaveSavedVM(v, slices.DeleteFunc(names, volumefs.IsHidden))
+	return isSilent && sc.a.fs.RunningFirecracker(v) != 0 && sc.a.savedVMs.mayHaveSavedVM(v, slices.DeleteFunc(names, volumefs.IsHidden))
 }
 
-func (a *agent) reportSchedule(v *volume.Volume, failure error) {
+func (sc *scheduler) report(v *volume.Volume, failure error) {
 	if failure == nil {
-		a.health.Clear(scheduleKey(v))
+		sc.a.health.Clear(scheduleKey(v))
 		return
 	}
 	if refusal, is := failure.(*connect.Error); is {
 		failure = refusal.Unwrap() // without the code, since the message begins with the reason
 	}
-	a.Log.Warn("a scheduled checkpoint has failed", "volume", v.Name(), "error", failure)
-	a.health.Set(scheduleKey(v), health.Problem{
+	sc.a.Log.Warn("a scheduled checkpoint has failed", "volume", v.Name(), "error", failure)
+	sc.a.health.Set(scheduleKey(v), health.Problem{
 		Kind:   "agent_volume_failed",
 		What:   fmt.Sprintf("volume %s: a scheduled checkpoint has failed: %v", v.Name(), failure),
 		Advice: "Mend that, or change the schedule with `tidemark volume schedule`. The volume keeps its writes meanwhile.",

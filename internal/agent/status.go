@@ -27,14 +27,21 @@ const lowDiskBytes = 256 << 20
 // noteInterval is how often the agent checks for problems to report to the catalog.
 const noteInterval = 2 * time.Second
 
+// A reporter tells operators and the catalog how the host is.
+type reporter struct {
+	a     *agent
+	kinds reportedKinds
+}
+
 // GetAgentStatus answers at once, even while the server is starting.
-func (a *agent) GetAgentStatus(context.Context, *api.GetAgentStatusRequest) (*api.GetAgentStatusResponse, error) {
+func (rep *reporter) GetAgentStatus(context.Context, *api.GetAgentStatusRequest) (*api.GetAgentStatusResponse, error) {
+	a := rep.a
 	status := &api.GetAgentStatusResponse{
 		Version:       version.String(),
 		Mount:         a.Mount,
 		ServerPid:     int32(os.Getpid()),
 		ResidentBytes: residentBytes(),
-		Problems:      a.problems(),
+		Problems:      rep.problems(),
 		Cordoned:      a.isCordoned(),
 	}
 	for _, l := range waits.List() {
@@ -43,7 +50,7 @@ func (a *agent) GetAgentStatus(context.Context, *api.GetAgentStatusRequest) (*ap
 	if a.isReady() {
 		status.Holder = a.life.Host().ID()
 		status.Volumes = int32(len(a.manager.Volumes()))
-		status.Lacks = a.lacks()
+		status.Lacks = rep.lacks()
 		shared := a.peers.Stats()
 		status.PeerAddress, status.BytesFromStore = a.Peers.Address, a.layers.Stats().FetchedBytes
 		status.BytesFromPeers, status.BytesToPeers = shared.FetchedBytes, shared.ServedBytes
@@ -70,14 +77,15 @@ func residentBytes() int64 {
 }
 
 // freeDisk returns the room on the state directory's disk, and whether writes to volumes are about to fail.
-func (a *agent) freeDisk() (free int64, isLow bool) {
+func (rep *reporter) freeDisk() (free int64, isLow bool) {
 	var disk unix.Statfs_t
-	err := unix.Statfs(a.State, &disk)
+	err := unix.Statfs(rep.a.State, &disk)
 	free = int64(disk.Bavail) * disk.Bsize
 	return free, err == nil && free < lowDiskBytes
 }
 
-func (a *agent) problems() []*api.Problem {
+func (rep *reporter) problems() []*api.Problem {
+	a := rep.a
 	var problems []*api.Problem
 	for _, p := range a.health.Problems() {
 		problems = append(problems, &api.Problem{Kind: p.Kind, What: p.What, Advice: p.Advice})
@@ -91,7 +99,7 @@ func (a *agent) problems() []*api.Problem {
 			})
 		}
 	}
-	if free, isLow := a.freeDisk(); isLow {
+	if free, isLow := rep.freeDisk(); isLow {
 		problems = append(problems, &api.Problem{
 			Kind:   "agent_disk_low",
 			What:   fmt.Sprintf("the disk of %s has %d MiB free, and writes to volumes fail when it is full", a.State, free>>20),
@@ -158,17 +166,17 @@ func (a *agent) problems() []*api.Problem {
 // noteKinds checks for problems in the background, and saves their kinds for the heartbeats to
 // send. A check can hang on a failing disk. A heartbeat must not hang with it, or the host could be
 // fenced.
-func (a *agent) noteKinds(ctx context.Context) {
+func (rep *reporter) noteKinds(ctx context.Context) {
 	for clock.Sleep(ctx, noteInterval) {
-		isWhole := a.isReady() && a.manager.HasCheckedHolds()
-		a.kinds.note(a.kindsToReport(), isWhole)
+		isWhole := rep.a.isReady() && rep.a.manager.HasCheckedHolds()
+		rep.kinds.note(rep.kindsToReport(), isWhole)
 	}
 }
 
 // kindsToReport returns the kinds of problem that the catalog should hear of.
-func (a *agent) kindsToReport() []string {
+func (rep *reporter) kindsToReport() []string {
 	var kinds []string
-	for _, p := range a.problems() {
+	for _, p := range rep.problems() {
 		// If the report reaches the catalog, this problem is over, so we leave it out.
 		if p.Kind != "agent_catalog_unreachable" {
 			kinds = append(kinds, p.Kind)
@@ -178,9 +186,9 @@ func (a *agent) kindsToReport() []string {
 }
 
 // lacks describes the features that this kernel is missing.
-func (a *agent) lacks() []string {
+func (rep *reporter) lacks() []string {
 	var lacks []string
-	if !a.fuse.Resends() {
+	if !rep.a.fuse.Resends() {
 		lacks = append(lacks, "This kernel cannot resend FUSE requests, which needs Linux 6.9. Upgrades are safe, "+
 			"but if the server is killed, the reads and writes that it had begun fail, and their VMs may crash. "+
 			"Each volume that had a file open for reading and writing then needs a checkpoint with --accept-loss.")
@@ -200,15 +208,16 @@ var (
 	dirtyMetric     = prometheus.NewDesc("tidemark_agent_dirty_bytes", "Bytes of volumes that were changed since their last checkpoints.", nil, nil)
 )
 
-func (a *agent) metricsHandler() http.Handler {
+func (rep *reporter) metricsHandler() http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), uncheckedCollector(a.collect))
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), uncheckedCollector(rep.collect))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
-func (a *agent) collect(metrics chan<- prometheus.Metric) {
+func (rep *reporter) collect(metrics chan<- prometheus.Metric) {
+	a := rep.a
 	byKind := map[string]float64{}
-	for _, p := range a.problems() {
+	for _, p := range rep.problems() {
 		byKind[p.Kind]++
 	}
 	for kind, count := range byKind {

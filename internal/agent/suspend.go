@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,7 +28,15 @@ const closeTimeout = time.Minute
 
 var errWorkedOn = errors.New("the VM was resumed, or its files were written, after its last checkpoint, so it was not ended; suspend it again")
 
-func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeRequest) (*api.SuspendVolumeResponse, error) {
+// A suspender takes volumes through those steps.
+type suspender struct {
+	a *agent
+	// controls has the vmControl of each volume whose VM is being suspended.
+	controls sync.Map
+}
+
+func (s *suspender) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeRequest) (*api.SuspendVolumeResponse, error) {
+	a := s.a
 	if err := a.checkRepeatable(ctx, suspend.Checkpoint); err != nil {
 		return nil, err
 	}
@@ -42,12 +51,12 @@ func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeReq
 	defer unlock()
 	v, err := a.findVolume(req.Name, req.Id)
 	if err != nil {
-		return a.suspendedBeforeClose(ctx, req, err)
+		return s.suspendedBeforeClose(ctx, req, err)
 	}
 	req.Id = v.ID()
 	req.Last = true
 	hasVMM := a.controlOf(v, req) != nil
-	snapshot, err := a.saveUnlessCutOff(ctx, v, req)
+	snapshot, err := s.saveUnlessCutOff(ctx, v, req)
 	if err != nil {
 		return nil, err
 	}
@@ -58,20 +67,20 @@ func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeReq
 	}
 	var closed *api.CloseVolumeResponse
 	for range exitTries {
-		closed, err = a.closeNamed(ctx, v.Name(), &api.CloseVolumeRequest{Id: v.ID()}, snapshot)
+		closed, err = a.closer.closeNamed(ctx, v.Name(), &api.CloseVolumeRequest{Id: v.ID()}, snapshot)
 		if api.ReasonOf(err) != api.VolumeInUse {
 			break
 		}
 	}
 	if err == nil && !closed.WasOpen {
-		return a.suspendedBeforeClose(ctx, req, api.Errorf(api.NotFound, "another call has closed volume %s during its suspension", v.Name()))
+		return s.suspendedBeforeClose(ctx, req, api.Errorf(api.NotFound, "another call has closed volume %s during its suspension", v.Name()))
 	}
 	return &api.SuspendVolumeResponse{Snapshot: snapshot}, err
 }
 
 // suspendedBeforeClose answers a request whose volume is not open. Unless a suspension has ended it, the error is notOpen.
-func (a *agent) suspendedBeforeClose(ctx context.Context, req *api.CheckpointVolumeRequest, notOpen error) (*api.SuspendVolumeResponse, error) {
-	snapshot, err := a.manager.SuspendedBeforeClose(ctx, req.Name, closedID(req.Id), optionsOf(req))
+func (s *suspender) suspendedBeforeClose(ctx context.Context, req *api.CheckpointVolumeRequest, notOpen error) (*api.SuspendVolumeResponse, error) {
+	snapshot, err := s.a.manager.SuspendedBeforeClose(ctx, req.Name, closedID(req.Id), optionsOf(req))
 	if snapshot == "" {
 		return nil, cmp.Or(err, notOpen)
 	}
@@ -84,29 +93,29 @@ func (a *agent) lockSaving(ctx context.Context, name string) (unlock func(), err
 }
 
 // saveForGood takes the steps before the close, and returns the snapshot that has all of the volume.
-func (a *agent) saveForGood(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (string, error) {
+func (s *suspender) saveForGood(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (string, error) {
 	if v.IsRecovered() {
 		return "", v.Broken()
 	}
-	if err := v.AwaitCaptures(ctx); err != nil { // The VM runs on meanwhile.
+	if err := v.Captures.AwaitAll(ctx); err != nil { // The VM runs on meanwhile.
 		return "", err
 	}
 	marked := markedFor(v, req)
-	control := a.controlOf(v, req)
+	control := s.a.controlOf(v, req)
 	if control == nil && marked != nil {
-		return a.confirmOrSaveAgain(ctx, v, req, marked)
+		return s.confirmOrSaveAgain(ctx, v, req, marked)
 	}
 	if control == nil {
-		return a.saveFiles(ctx, v, req)
+		return s.saveFiles(ctx, v, req)
 	}
-	defer a.releaseVM(ctx, v)
-	process, err := a.pauseVM(ctx, v, control, a.socketOf(v, req))
+	defer s.releaseVM(ctx, v)
+	process, err := s.pauseVM(ctx, v, control, s.a.socketOf(v, req))
 	switch {
 	case marked != nil && vmm.IsGone(err):
-		return a.confirmOrSaveAgain(ctx, v, req, marked)
+		return s.confirmOrSaveAgain(ctx, v, req, marked)
 	case errors.Is(err, vmm.ErrNotRunning):
-		if isUnstartedSandbox(v, req) && a.fs.IsStateUnread(v) { // its QEMU has failed to start
-			return a.saveFiles(ctx, v, req)
+		if isUnstartedSandbox(v, req) && s.a.fs.IsStateUnread(v) { // its QEMU has failed to start
+			return s.saveFiles(ctx, v, req)
 		}
 		return "", fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
 	case err != nil:
@@ -114,7 +123,7 @@ func (a *agent) saveForGood(ctx context.Context, v *volume.Volume, req *api.Chec
 	}
 	defer process.Release()
 	for try := 1; ; try++ {
-		snapshot, err := a.saveAndKill(ctx, v, req, control, process)
+		snapshot, err := s.saveAndKill(ctx, v, req, control, process)
 		if err == nil {
 			return snapshot, nil
 		}
@@ -127,7 +136,7 @@ func (a *agent) saveForGood(ctx context.Context, v *volume.Volume, req *api.Chec
 // markedFor returns the receipt of the checkpoint that an earlier try has taken, or nil. The volume must be
 // unchanged since, and the checkpoint must leave the VM out if and only if the request does.
 func markedFor(v *volume.Volume, req *api.CheckpointVolumeRequest) *receipt.Receipt {
-	marked := v.Suspension()
+	marked := v.Receipts.Suspension()
 	if marked == nil || v.IsAsOpened() {
 		return nil
 	}
@@ -138,10 +147,10 @@ func markedFor(v *volume.Volume, req *api.CheckpointVolumeRequest) *receipt.Rece
 }
 
 // confirmOrSaveAgain is saveForGood for a volume that an earlier try has saved, and that has no VM any more.
-func (a *agent) confirmOrSaveAgain(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest, marked *receipt.Receipt) (string, error) {
+func (s *suspender) confirmOrSaveAgain(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest, marked *receipt.Receipt) (string, error) {
 	options := optionsOf(req)
 	if marked.Publish != nil && marked.Difference(options.Wanted()) == "" {
-		snapshot, err := v.Confirm(ctx, marked)
+		snapshot, err := v.Receipts.Confirm(ctx, marked)
 		if err != nil && !receipt.IsLost(err) {
 			return "", fmt.Errorf("volume %s stays open: %w", v.Name(), err)
 		}
@@ -151,15 +160,15 @@ func (a *agent) confirmOrSaveAgain(ctx context.Context, v *volume.Volume, req *a
 		}
 	}
 	if req.GetNoVm() != nil {
-		return a.saveFiles(ctx, v, req)
+		return s.saveFiles(ctx, v, req)
 	}
 	// The VMM is gone, but the files are still those that were captured together.
-	checkpoint, err := a.fs.Freeze(ctx, v)
+	checkpoint, err := s.a.fs.Freeze(ctx, v)
 	if err != nil {
 		return "", err
 	}
 	defer checkpoint.Discard()
-	if v.Suspension() == nil {
+	if v.Receipts.Suspension() == nil {
 		return "", errWorkedOn
 	}
 	options.Suspends = true
@@ -174,20 +183,20 @@ func isUnstartedSandbox(v *volume.Volume, req *api.CheckpointVolumeRequest) bool
 }
 
 // saveFiles is saveForGood for a volume with no VMM.
-func (a *agent) saveFiles(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (string, error) {
-	if err := a.awaitUnused(ctx, v); err != nil {
+func (s *suspender) saveFiles(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (string, error) {
+	if err := s.a.closer.awaitUnused(ctx, v); err != nil {
 		return "", err
 	}
-	a.collectMappedStores(ctx, v)
+	s.a.closer.collectMappedStores(ctx, v)
 	if isUnstartedSandbox(v, req) {
-		opened := v.LastReceipt()
-		if _, err := v.Confirm(ctx, opened); err == nil { // otherwise a checkpoint saves the files, or says why it cannot
-			return opened.Snapshot.Id, v.MarkSuspended(ctx, opened.Snapshot.Id)
+		opened := v.Receipts.Last()
+		if _, err := v.Receipts.Confirm(ctx, opened); err == nil { // otherwise a checkpoint saves the files, or says why it cannot
+			return opened.Snapshot.Id, v.Receipts.MarkSuspended(ctx, opened.Snapshot.Id)
 		}
 	}
-	saved, err := a.CheckpointVolume(ctx, req)
+	saved, err := s.a.CheckpointVolume(ctx, req)
 	if err != nil {
 		return "", err
 	}
-	return saved.Snapshot.Id, v.MarkSuspended(ctx, saved.Snapshot.Id)
+	return saved.Snapshot.Id, v.Receipts.MarkSuspended(ctx, saved.Snapshot.Id)
 }

@@ -16,17 +16,17 @@ const outageCheckEvery = 2 * time.Second
 
 // saveUnlessCutOff is saveForGood, but does not keep a VM paused through an outage. A large upload may take
 // any time, so only an empty layer can tell one from the other.
-func (a *agent) saveUnlessCutOff(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (string, error) {
-	if a.controlOf(v, req) == nil {
-		return a.saveForGood(ctx, v, req)
+func (s *suspender) saveUnlessCutOff(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (string, error) {
+	if s.a.controlOf(v, req) == nil {
+		return s.saveForGood(ctx, v, req)
 	}
 	check := func(ctx context.Context) error {
-		if err := v.CheckSaving(ctx, optionsOf(req)); err != nil {
+		if err := v.Trial.CheckSaving(ctx, optionsOf(req)); err != nil {
 			return fmt.Errorf("%w; its VM was not ended, so suspend it again later", err)
 		}
 		return nil
 	}
-	if v.WasCutOff() {
+	if v.Trial.WasCutOff() {
 		if err := check(ctx); err != nil {
 			return "", err
 		}
@@ -42,7 +42,7 @@ func (a *agent) saveUnlessCutOff(ctx context.Context, v *volume.Volume, req *api
 			}
 		}
 	})
-	snapshot, err := a.saveForGood(ctx, v, req)
+	snapshot, err := s.saveForGood(ctx, v, req)
 	if err != nil && ctx.Err() != nil {
 		return "", context.Cause(ctx)
 	}

@@ -60,22 +60,22 @@ func (a *agent) controlAt(v *volume.Volume, socket vm.Socket) vmControl {
 	case socket.Firecracker != "":
 		return &firecracker.Control{Capturer: a.firecrackers(), Volume: v, Socket: socket.Firecracker}
 	case socket.QMP != "":
-		return &vmm.QEMUControl{QMP: socket.QMP, WorkDir: a.qemuWorkDir(), Check: a.qemuCheck(v, socket.QMP)}
+		return &vmm.QEMUControl{QMP: socket.QMP, WorkDir: a.qemus.workDir(), Check: a.qemus.check(v, socket.QMP)}
 	}
 	return nil
 }
 
 // suspending returns the control of the suspension that is saving a volume's VM, or nil.
 func suspending[Control vmControl](a *agent, v *volume.Volume) Control {
-	stored, _ := a.suspensions.Load(v)
+	stored, _ := a.suspender.controls.Load(v)
 	control, _ := stored.(Control)
 	return control
 }
 
 // suspendingVMMs returns the processes that suspensions have paused, and are saving now.
-func (a *agent) suspendingVMMs() (pids []int) {
-	for v := range a.suspensions.Range {
-		if process := a.vms.Of(v.(*volume.Volume)).Suspending.Process; process.IsAlive() {
+func (s *suspender) suspendingVMMs() (pids []int) {
+	for v := range s.controls.Range {
+		if process := s.a.vms.Of(v.(*volume.Volume)).Suspending.Process; process.IsAlive() {
 			pids = append(pids, process.PID)
 		}
 	}
@@ -83,13 +83,13 @@ func (a *agent) suspendingVMMs() (pids []int) {
 }
 
 // pauseVM waits for any capture, because that would undo the pause when it ends. Whatever the outcome, releaseVM must follow.
-func (a *agent) pauseVM(ctx context.Context, v *volume.Volume, control vmControl, socket vm.Socket) (*os.Process, error) {
-	unlock, err := a.lockCapture(ctx, v)
+func (s *suspender) pauseVM(ctx context.Context, v *volume.Volume, control vmControl, socket vm.Socket) (*os.Process, error) {
+	unlock, err := s.a.lockCapture(ctx, v)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	a.suspensions.Store(v, control)
+	s.controls.Store(v, control)
 	pid, running, err := control.Inspect(ctx)
 	if err != nil {
 		return nil, err
@@ -111,33 +111,34 @@ func (a *agent) pauseVM(ctx context.Context, v *volume.Volume, control vmControl
 	if err != nil {
 		return nil, err
 	}
-	if err := a.vms.Update(v, func(r *vm.Record) { r.Suspending, r.OwnerPaused = vm.VMM{Process: identity, Socket: socket}, false }); err != nil {
+	if err := s.a.vms.Update(v, func(r *vm.Record) { r.Suspending, r.OwnerPaused = vm.VMM{Process: identity, Socket: socket}, false }); err != nil {
 		return nil, err
 	}
 	return process, control.Pause(ctx)
 }
 
 // releaseVM ends a suspension's hold on a VM. If this try or an earlier one has paused the VM, and not killed it, the VM runs on.
-func (a *agent) releaseVM(ctx context.Context, v *volume.Volume) {
-	if err := a.endPause(context.WithoutCancel(ctx), v); err != nil {
-		a.Log.Error("cannot undo a suspension that has failed, so its VM may still be paused", "volume", v.Name(), "error", err)
+func (s *suspender) releaseVM(ctx context.Context, v *volume.Volume) {
+	if err := s.endPause(context.WithoutCancel(ctx), v); err != nil {
+		s.a.Log.Error("cannot undo a suspension that has failed, so its VM may still be paused", "volume", v.Name(), "error", err)
 	}
 }
 
-func (a *agent) endPause(ctx context.Context, v *volume.Volume) error {
+func (s *suspender) endPause(ctx context.Context, v *volume.Volume) error {
+	a := s.a
 	unlock, err := a.lockCapture(ctx, v)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	if control, found := a.suspensions.LoadAndDelete(v); found {
+	if control, found := s.controls.LoadAndDelete(v); found {
 		control.(vmControl).Close()
 	}
 	pause := a.vms.Of(v).Suspending
 	var stillMarked error
 	if pause.Process.IsAlive() {
 		// A VMM that was killed may take seconds to exit. It does not answer, so its mark stays.
-		unmark := func() { stillMarked = v.UnmarkSuspended(ctx) }
+		unmark := func() { stillMarked = v.Receipts.UnmarkSuspended(ctx) }
 		if err := a.controlAt(v, pause.Socket).Resume(ctx, pause.Process.PID, unmark); err != nil {
 			return errors.Join(stillMarked, err)
 		}
@@ -148,29 +149,30 @@ func (a *agent) endPause(ctx context.Context, v *volume.Volume) error {
 func endSuspending(r *vm.Record) { r.Suspending = vm.VMM{} }
 
 // releaseAbandonedVMs lets the VMs run on whose suspensions the last server began, unless those are repeated soon.
-func (a *agent) releaseAbandonedVMs(ctx context.Context) {
-	for _, v := range a.manager.Volumes() {
-		if a.vms.Of(v).Suspending == (vm.VMM{}) {
+func (s *suspender) releaseAbandonedVMs(ctx context.Context) {
+	for _, v := range s.a.manager.Volumes() {
+		if s.a.vms.Of(v).Suspending == (vm.VMM{}) {
 			continue
 		}
 		go func() {
 			if !clock.Sleep(ctx, repeatGrace) {
 				return
 			}
-			if unlock, err := a.lockSaving(ctx, v.Name()); err == nil {
+			if unlock, err := s.a.lockSaving(ctx, v.Name()); err == nil {
 				defer unlock()
-				a.releaseVM(ctx, v)
+				s.releaseVM(ctx, v)
 			}
 		}()
 	}
 }
 
 // saveAndKill saves a VM that is paused, and kills its VMM unless the VM has worked since.
-func (a *agent) saveAndKill(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest, control vmControl, process *os.Process) (string, error) {
-	if err := v.UnmarkSuspended(ctx); err != nil {
+func (s *suspender) saveAndKill(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest, control vmControl, process *os.Process) (string, error) {
+	a := s.a
+	if err := v.Receipts.UnmarkSuspended(ctx); err != nil {
 		return "", err
 	}
-	if err := a.awaitNoOtherVM(ctx, v, process.Pid); err != nil { // the close would be refused, with the VM gone
+	if err := a.closer.awaitNoOtherVM(ctx, v, process.Pid); err != nil { // the close would be refused, with the VM gone
 		return "", err
 	}
 	unlock, err := a.lockCapture(ctx, v)
@@ -183,7 +185,7 @@ func (a *agent) saveAndKill(ctx context.Context, v *volume.Volume, req *api.Chec
 	if err != nil {
 		return "", err
 	}
-	if err := a.awaitNoOtherVM(ctx, v, process.Pid); err != nil { // one may have started during the upload
+	if err := a.closer.awaitNoOtherVM(ctx, v, process.Pid); err != nil { // one may have started during the upload
 		return "", err
 	}
 	unlock, err = a.lockCapture(ctx, v)
@@ -197,12 +199,12 @@ func (a *agent) saveAndKill(ctx context.Context, v *volume.Volume, req *api.Chec
 	if v.HasChanges() {
 		return "", errWorkedOn
 	}
-	err = v.MarkSuspended(ctx, saved.Snapshot.Id)
+	err = v.Receipts.MarkSuspended(ctx, saved.Snapshot.Id)
 	if err == nil {
 		err = process.Kill()
 	}
 	if err != nil && !errors.Is(err, os.ErrProcessDone) {
-		return "", errors.Join(err, v.UnmarkSuspended(ctx))
+		return "", errors.Join(err, v.Receipts.UnmarkSuspended(ctx))
 	}
 	_ = a.vms.Update(v, endSuspending) // releaseVM tries again
 	return saved.Snapshot.Id, nil

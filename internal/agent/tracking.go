@@ -8,10 +8,10 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
-// captureQEMUEitherWay takes what a QEMU has changed if its writes can be tracked, and otherwise all that it has written.
-func (a *agent) captureQEMUEitherWay(ctx context.Context, v *volume.Volume, o vmm.QEMUOptions) (*volume.Checkpoint, vmm.Stats, error) {
-	checkpoint, tracked, err := vmm.CaptureTrackedQEMU(ctx, v, o, &a.trackers)
-	if !a.needsFullCapture(ctx, v, err) {
+// captureEitherWay takes what a QEMU has changed if its writes can be tracked, and otherwise all that it has written.
+func (q *qemus) captureEitherWay(ctx context.Context, v *volume.Volume, o vmm.QEMUOptions) (*volume.Checkpoint, vmm.Stats, error) {
+	checkpoint, tracked, err := vmm.CaptureTrackedQEMU(ctx, v, o, &q.a.trackers)
+	if !q.a.needsFullCapture(ctx, v, err) {
 		return checkpoint, tracked, err
 	}
 	checkpoint, full, err := vmm.CaptureQEMU(ctx, v, o)

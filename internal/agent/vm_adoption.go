@@ -40,8 +40,8 @@ func (a *agent) notedVMM(ctx context.Context, v *volume.Volume) vm.VMM {
 	if process, where := a.firecrackers().Attached(v); where != nil {
 		return vm.VMM{Process: process, Socket: vm.Socket{Firecracker: where.Socket}, Directory: where.Directory}
 	}
-	if a.hasHadQEMU(v) {
-		return a.preparedQEMU(v)
+	if a.qemus.hasHad(v) {
+		return a.qemus.prepared(v)
 	}
 	pid, socket := a.fs.LastSocket(v)
 	listener, _ := vmm.Listener(ctx, socket)

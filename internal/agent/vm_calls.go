@@ -62,7 +62,7 @@ func (a *agent) SetVmPaused(ctx context.Context, req *api.SetVmPausedRequest) (*
 }
 
 func (a *agent) unpause(ctx context.Context, v *volume.Volume, control vmControl, pid int) error {
-	if err := v.UnmarkSuspended(ctx); err != nil { // The last server may have died during a suspension.
+	if err := v.Receipts.UnmarkSuspended(ctx); err != nil { // The last server may have died during a suspension.
 		return err
 	}
 	control.Close() // Resume makes its own connection.

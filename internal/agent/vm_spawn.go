@@ -60,7 +60,7 @@ func (s *starter) spawnQEMU(ctx context.Context, v *volume.Volume, force bool, l
 		return err
 	}
 	// The name stays locked, so no other QEMU can be prepared between this and the monitor's lock.
-	prepared, err := s.a.prepareQEMU(ctx, v, &api.PrepareQemuRequest{Name: v.Name(), Version: version, Force: force})
+	prepared, err := s.a.qemus.prepare(ctx, v, &api.PrepareQemuRequest{Name: v.Name(), Version: version, Force: force})
 	if err != nil {
 		return err
 	}

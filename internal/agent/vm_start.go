@@ -137,7 +137,7 @@ func (s *starter) bringUp(ctx context.Context, v *volume.Volume, m *machine.Mach
 	}()
 	var err error
 	if m.VMM == machine.QEMU {
-		err = vmm.AwaitQEMU(whileAlive, s.a.qemuSocket(v))
+		err = vmm.AwaitQEMU(whileAlive, s.a.qemus.socket(v))
 	} else {
 		err = s.bringUpFirecracker(whileAlive, v, m, started)
 	}

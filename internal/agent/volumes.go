@@ -58,7 +58,7 @@ func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*ap
 		return nil, err
 	}
 	if req.Durable {
-		if err := v.AwaitPromise(ctx); err != nil {
+		if err := v.Place.AwaitPromise(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -100,7 +100,7 @@ func (a *agent) ExtendVolume(ctx context.Context, req *api.ExtendVolumeRequest) 
 	if err != nil {
 		return nil, err
 	}
-	err = v.Extend(ctx, req.Grant)
+	err = v.Grant.Extend(ctx, req.Grant)
 	if err != nil {
 		return nil, err
 	}
@@ -203,10 +203,10 @@ func (a *agent) addVolume(ctx context.Context, name string, req volumeRequest, m
 	}
 	err = checkMemory(v, o.Memory)
 	if err == nil {
-		err = v.SpendToken()
+		err = v.Receipts.SpendToken()
 	}
 	if err != nil {
-		return nil, errors.Join(err, v.ForgetOpening(), a.removeVolume(ctx, v))
+		return nil, errors.Join(err, v.Receipts.ForgetOpening(), a.closer.removeVolume(ctx, v))
 	}
 	a.fs.Add(v)
 	a.prefetcher.Start(v)
@@ -239,7 +239,7 @@ func (a *agent) handOver(ctx context.Context, v *volume.Volume, req volumeReques
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	return described, v.ForgetOpening()
+	return described, v.Receipts.ForgetOpening()
 }
 
 func openFromAnother(v *volume.Volume, req volumeRequest) error {
@@ -279,7 +279,7 @@ func (a *agent) checkRepeat(ctx context.Context, v *volume.Volume, req volumeReq
 		return nil
 	}
 	// With no token, a repeat looks like a new call. Both are served right only by a volume that is still fresh.
-	a.collectMappedStores(ctx, v)
+	a.closer.collectMappedStores(ctx, v)
 	fresh, err := v.IsFresh(ctx)
 	if err == nil && !fresh {
 		return api.Errorf(api.AlreadyExists, "volume %s is open, and has been used or its snapshot's name has moved; close it, or choose another name", v.Name())
@@ -310,7 +310,7 @@ func (a *agent) ListVolumes(ctx context.Context, req *api.ListVolumesRequest) (*
 	}
 	volumes := slices.DeleteFunc(a.manager.Volumes(), func(v *volume.Volume) bool { return req.Name != "" && v.Name() != req.Name })
 	if req.StartedUnixMs == 0 {
-		a.collectMappedStores(ctx, volumes...)
+		a.closer.collectMappedStores(ctx, volumes...)
 	}
 	resp := &api.ListVolumesResponse{}
 	for _, v := range volumes {
@@ -343,9 +343,9 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 		KeepsState:   v.KeepsState(),
 	}
 	described.SaveAs = status.SaveAs
-	described.Machine = a.machineOf(v)
+	described.Machine = a.starter.machineOf(v)
 	described.WaitingCaptures = int32(status.WaitingCaptures)
-	described.CheckpointEveryMs = a.scheduleOf(v).GetEveryMs()
+	described.CheckpointEveryMs = a.schedules.of(v).GetEveryMs()
 	for _, file := range v.Files() {
 		if !volumefs.IsHidden(file.Name()) {
 			described.Files[file.Name()] = file.Size()

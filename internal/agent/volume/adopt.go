@@ -82,7 +82,7 @@ func (m *Manager) adopt(journal string) error {
 		if v.next != nil {
 			v.publisher.finishInBackground()
 		}
-		v.resumeCaptures()
+		v.Captures.resume()
 		if v.base != nil && v.base.depth() > 0 {
 			v.base.connect()
 		}
@@ -330,7 +330,7 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 	}
 	v := m.blankVolume(id, record)
 	v.overlay = changes
-	v.captures = captures
+	v.Captures.backlog = captures
 	v.base = base
 	base.Retain()
 	if omitted != nil {
@@ -347,15 +347,15 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		v.next.chain.Retain()
 	}
 	if record.Extension != nil {
-		v.extension = a.chain(*record.Extension)
-		v.extension.Retain()
+		v.Grant.extension = a.chain(*record.Extension)
+		v.Grant.extension.Retain()
 	}
 	if record.Rebooted != nil && record.Rebooted.Extension != nil {
 		earlier := a.chain(*record.Rebooted.Extension)
 		earlier.isOfEarlierBoot = true
 		earlier.Retain()
 		v.kept = append(v.kept, earlier.Release)
-		v.sponsorChains(cmp.Or(v.extension, earlier))
+		v.sponsorChains(cmp.Or(v.Grant.extension, earlier))
 	}
 	if record.Published != nil {
 		v.publisher.published = a.chain(*record.Published)

@@ -46,7 +46,7 @@ func (s *stacker) uploadOn(ctx context.Context, p parent, c content) (*chain, er
 		above--
 		below, p.covers = below.Prefix(above), above
 	}
-	cited, err := s.v.citations(ctx, p.chain)
+	cited, err := s.v.Grant.citations(ctx, p.chain)
 	if err != nil {
 		return nil, err
 	}

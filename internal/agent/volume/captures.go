@@ -25,41 +25,48 @@ const mostWaiting = 4096
 var ErrUnknownCapture = fmt.Errorf("%w: the agent knows no snapshot of that capture; a reboot or a close has ended it, "+
 	"or it was never taken, or is over a day old", api.NotFound)
 
+// Captures has those of a volume's checkpoints that nobody waits for, until they are durable.
+type Captures struct {
+	v       *Volume
+	backlog *backlog.Backlog
+}
+
 func (m *Manager) newBacklog(id uint64) *backlog.Backlog {
 	return backlog.New(filepath.Join(m.disk.path(volumesDir, id), capturesDir), m.options.BootID, m.options.fault)
 }
 
-// PrepareCapture is called before the Freeze of a checkpoint for PublishLater, and asks neither the catalog nor the store.
+// Prepare is called before the Freeze of a checkpoint for PublishLater, and asks neither the catalog nor the store.
 // It reports whether o's token has its capture already. It fails if the host knows that no snapshot could be
-// made, and once after each failure that AwaitCapture has not reported. It waits while too much is waiting.
-func (v *Volume) PrepareCapture(ctx context.Context, o PublishOptions) (isRepeat bool, _ error) {
+// made, and once after each failure that Await has not reported. It waits while too much is waiting.
+func (cs *Captures) Prepare(ctx context.Context, o PublishOptions) (isRepeat bool, _ error) {
+	v := cs.v
 	if err := v.Broken(); err != nil {
 		return false, err
 	}
 	for _, w := range v.lineage() {
-		if isRepeat, err := w.findCapture(o); isRepeat || err != nil {
+		if isRepeat, err := w.Captures.find(o); isRepeat || err != nil {
 			return isRepeat, err
 		}
 	}
-	if err := v.awaitRoomToCapture(ctx); err != nil {
+	if err := cs.awaitRoom(ctx); err != nil {
 		return false, err
 	}
-	if err := v.takeUnheardFailure(); err != nil {
+	if err := cs.takeUnheardFailure(); err != nil {
 		return false, err
 	}
-	return false, cmp.Or(v.checkTerms(), v.checkDestination(o))
+	return false, cmp.Or(v.Grant.checkTerms(), v.checkDestination(o))
 }
 
-// findCapture looks at the backlog before the receipts, because a capture leaves that only once it has its receipt.
-func (v *Volume) findCapture(o PublishOptions) (found bool, err error) {
+// find looks at the backlog before the receipts, because a capture leaves that only once it has its receipt.
+func (cs *Captures) find(o PublishOptions) (found bool, err error) {
 	var difference string
-	if c := v.captures.Find(o.Token); c != nil {
+	if c := cs.backlog.Find(o.Token); c != nil {
 		difference = c.Wanted.Difference(o.Wanted())
 		if difference == "" && isClosed(c.Ended()) && c.Failure != nil {
-			return true, v.reportFailure(c)
+			return true, cs.reportFailure(c)
 		}
 	} else {
-		r, err := receiptOf(v.receipts(), v.lastRecordedReceipt(), o.Token)
+		r, err := receiptOf(cs.v.Receipts.dir(), cs.v.Receipts.lastRecorded(), o.Token)
 		if r == nil {
 			return false, err
 		}
@@ -71,9 +78,10 @@ func (v *Volume) findCapture(o PublishOptions) (found bool, err error) {
 	return true, nil
 }
 
-// awaitRoomToCapture waits for the volume's oldest capture while its backlog is full. The host's backlogs together may take
+// awaitRoom waits for the volume's oldest capture while its backlog is full. The host's backlogs together may take
 // as much of the disk as they leave free. A volume with none may always capture, as it could take a checkpoint.
-func (v *Volume) awaitRoomToCapture(ctx context.Context) error {
+func (cs *Captures) awaitRoom(ctx context.Context) error {
+	v := cs.v
 	defer waits.Begin("earlier captures to become durable").End()
 	ctx, cancel := within(ctx, v.ctx)
 	defer cancel()
@@ -94,25 +102,25 @@ func (v *Volume) awaitRoomToCapture(ctx context.Context) error {
 
 func (m *Manager) waitingBytes() (bytes int64) {
 	for _, v := range m.allVolumes() {
-		bytes += v.captures.Bytes()
+		bytes += v.Captures.backlog.Bytes()
 	}
 	return bytes
 }
 
 // takeUnheardFailure is for a caller who never waits for its captures. A later checkpoint has made a failure harmless.
-func (v *Volume) takeUnheardFailure() error {
-	failed := v.captures.Unheard()
-	v.mu.Lock()
-	saved := v.record.Base.Generation
-	v.mu.Unlock()
+func (cs *Captures) takeUnheardFailure() error {
+	failed := cs.backlog.Unheard()
+	cs.v.mu.Lock()
+	saved := cs.v.record.Base.Generation
+	cs.v.mu.Unlock()
 	if failed == nil || failed.Generation <= saved {
 		return nil
 	}
-	return fmt.Errorf("this call has done nothing, because an earlier capture has failed: %w", v.reportFailure(failed))
+	return fmt.Errorf("this call has done nothing, because an earlier capture has failed: %w", cs.reportFailure(failed))
 }
 
-func (v *Volume) reportFailure(c *backlog.Capture) error {
-	v.captures.NoteHeard(c)
+func (cs *Captures) reportFailure(c *backlog.Capture) error {
+	cs.backlog.NoteHeard(c)
 	return fmt.Errorf("%w\nThat capture is not saved. The volume keeps its writes, and its next checkpoint has them", c.Failure)
 }
 
@@ -120,11 +128,11 @@ func (v *Volume) reportFailure(c *backlog.Capture) error {
 func (v *Volume) checkDestination(o PublishOptions) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.standing() == Deposed {
+	if v.Place.standing() == Deposed {
 		return adviseDeposed(fmt.Errorf("%w: volume %s is no longer the writer of %s", api.SandboxTaken, v.name, v.record.Sandbox.Name))
 	}
 	_, err := v.namespaceOf(o)
-	return cmp.Or(err, v.checkLabels(o.Labels))
+	return cmp.Or(err, v.Grant.checkLabels(o.Labels))
 }
 
 // PublishLater is Publish in the background, and returns once the next Manager would do that too. The checkpoint waits
@@ -168,21 +176,22 @@ func (c *Checkpoint) record(capture *backlog.Capture) error {
 	}
 	defer c.v.m.tasks.end()
 	c.v.outcomes.expect(c.generation)
-	err := c.v.captures.Add(capture)
+	err := c.v.Captures.backlog.Add(capture)
 	if err != nil {
 		c.v.outcomes.announce(c.generation, nil, "")
 	}
 	return err
 }
 
-// resumeCaptures goes on with those that the last Manager has left.
-func (v *Volume) resumeCaptures() {
+// resume goes on with those that the last Manager has left.
+func (cs *Captures) resume() {
+	v := cs.v
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if failed := v.captures.Unheard(); failed != nil {
+	if failed := cs.backlog.Unheard(); failed != nil {
 		v.failure = failure{failed.Failure, failed.Generation}
 	}
-	for _, capture := range v.captures.Waiting() {
+	for _, capture := range cs.backlog.Waiting() {
 		c := v.checkpointOf(capture.Generation)
 		c.ended = true
 		w := capture.Wanted
@@ -204,7 +213,7 @@ func (c *Checkpoint) publishCaptured(capture *backlog.Capture, o PublishOptions,
 		_, outcome = c.publishAndNote(v.ctx, o)
 	}
 	for v.ctx.Err() == nil {
-		err := v.captures.End(capture, outcome)
+		err := v.Captures.backlog.End(capture, outcome)
 		if err != nil {
 			wait.Failed(err)
 			_ = pause.Wait(v.ctx)
@@ -227,10 +236,10 @@ func mayPass(err error) bool {
 	return isAway && !errors.Is(err, client.ErrMissing)
 }
 
-// AwaitCapture returns the snapshot of a token's capture once that is durable, or the reason why there is none. It never takes a checkpoint.
+// Await returns the snapshot of a token's capture once that is durable, or the reason why there is none. It never takes a checkpoint.
 // It also knows the captures from before a rollback.
-func (v *Volume) AwaitCapture(ctx context.Context, token string) (snapshot *api.Snapshot, err error) {
-	for _, w := range v.lineage() {
+func (cs *Captures) Await(ctx context.Context, token string) (snapshot *api.Snapshot, err error) {
+	for _, w := range cs.v.lineage() {
 		snapshot, err = awaitOwnCapture(ctx, w, token)
 		if !errors.Is(err, ErrUnknownCapture) && !errors.Is(err, ErrClosed) {
 			break
@@ -240,29 +249,29 @@ func (v *Volume) AwaitCapture(ctx context.Context, token string) (snapshot *api.
 }
 
 func awaitOwnCapture(ctx context.Context, v *Volume, token string) (*api.Snapshot, error) {
-	c := v.captures.Find(token)
+	c := v.Captures.backlog.Find(token)
 	if c != nil {
-		if err := v.awaitEnd(ctx, c); err != nil {
+		if err := v.Captures.awaitEnd(ctx, c); err != nil {
 			return nil, err
 		}
 	}
 	// A capture that has failed during its last request may have made its snapshot all the same.
-	if err := v.AwaitOutcome(ctx, token); err != nil {
-		return nil, v.explainStop(err)
+	if err := v.Receipts.AwaitOutcome(ctx, token); err != nil {
+		return nil, v.Captures.explainStop(err)
 	}
-	r, err := receiptOf(v.receipts(), v.lastRecordedReceipt(), token)
+	r, err := receiptOf(v.Receipts.dir(), v.Receipts.lastRecorded(), token)
 	switch {
 	case r != nil:
-		return v.Confirm(ctx, r)
+		return v.Receipts.Confirm(ctx, r)
 	case err != nil:
 		return nil, err
 	case c != nil && c.Failure != nil:
-		return nil, v.reportFailure(c)
+		return nil, v.Captures.reportFailure(c)
 	}
 	return nil, ErrUnknownCapture
 }
 
-// CapturedBeforeClose is AwaitCapture for a volume that has been closed. An ID of 0 stands for the last volume that had the name.
+// CapturedBeforeClose is Captures.Await for a volume that has been closed. An ID of 0 stands for the last volume that had the name.
 func (m *Manager) CapturedBeforeClose(ctx context.Context, name string, id uint64, token string) (*api.Snapshot, error) {
 	r, err := receipt.Dir(m.closedPath(name, id)).OfToken(token)
 	if r == nil {
@@ -271,27 +280,27 @@ func (m *Manager) CapturedBeforeClose(ctx context.Context, name string, id uint6
 	return m.confirm(ctx, r)
 }
 
-// AwaitCaptures returns once each capture so far is durable, or has failed.
-func (v *Volume) AwaitCaptures(ctx context.Context) error {
-	waiting := v.captures.Waiting()
+// AwaitAll returns once each capture so far is durable, or has failed.
+func (cs *Captures) AwaitAll(ctx context.Context) error {
+	waiting := cs.backlog.Waiting()
 	if len(waiting) == 0 {
 		return nil
 	}
-	return v.awaitEnd(ctx, waiting[len(waiting)-1])
+	return cs.awaitEnd(ctx, waiting[len(waiting)-1])
 }
 
-func (v *Volume) awaitEnd(ctx context.Context, c *backlog.Capture) error {
-	ctx, cancel := within(ctx, v.ctx)
+func (cs *Captures) awaitEnd(ctx context.Context, c *backlog.Capture) error {
+	ctx, cancel := within(ctx, cs.v.ctx)
 	defer cancel()
 	if err := await(ctx, c.Ended()); err != nil {
-		return v.explainStop(fmt.Errorf("a capture of volume %s is not durable yet: %w", v.name, err))
+		return cs.explainStop(fmt.Errorf("a capture of volume %s is not durable yet: %w", cs.v.name, err))
 	}
 	return nil
 }
 
 // explainStop replaces an error if the Manager is closed. The next one goes on with the captures, so ErrClosed would be a wrong answer.
-func (v *Volume) explainStop(err error) error {
-	if v.m.tasks.ctx.Err() != nil {
+func (cs *Captures) explainStop(err error) error {
+	if cs.v.m.tasks.ctx.Err() != nil {
 		return fmt.Errorf("%w: the agent is stopping", api.Unavailable)
 	}
 	return err

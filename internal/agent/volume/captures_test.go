@@ -33,7 +33,7 @@ func (m *model) awaitCaptures(s *sandbox) {
 	for _, a := range s.captured {
 		m.retry(s.host, "waiting for a capture", func() (err error) {
 			m.emptyDisk(s.host)
-			a.snapshot, err = s.volume().AwaitCapture(s.host.ctx(), strconv.Itoa(a.number))
+			a.snapshot, err = s.volume().Captures.Await(s.host.ctx(), strconv.Itoa(a.number))
 			// A full disk may not have taken the note of its own failure.
 			wasFull := err != nil && strings.Contains(err.Error(), syscall.ENOSPC.Error()) || errors.Is(err, volume.ErrUnknownCapture) && s.hasMetFullDisk
 			if wasFull {
@@ -65,7 +65,7 @@ func TestCaptures(t *testing.T) {
 }
 
 func tryCapture(ctx context.Context, v *volume.Volume, o volume.PublishOptions) error {
-	if isRepeat, err := v.PrepareCapture(ctx, o); isRepeat || err != nil {
+	if isRepeat, err := v.Captures.Prepare(ctx, o); isRepeat || err != nil {
 		return err
 	}
 	checkpoint, err := v.Freeze()
@@ -105,7 +105,7 @@ func capturesOutlastAnOutageAndADeath(t *testing.T, h *host) {
 	h.intercept.Store(nil)
 	var created int64
 	for i := range want {
-		snapshot, err := v.AwaitCapture(h.ctx(), fmt.Sprint(i))
+		snapshot, err := v.Captures.Await(h.ctx(), fmt.Sprint(i))
 		must(t, err)
 		if snapshot.CreatedUnixMs <= created {
 			t.Errorf("capture %d is no younger than the one before", i)
@@ -138,18 +138,18 @@ func aCapturesFailureIsReportedAndKept(t *testing.T, h *host) {
 	want := files{"disk": noise(block)}
 	write(t, v, "disk", want["disk"], 0)
 	must(t, capture("first"))
-	must(t, v.AwaitCaptures(h.ctx()))
+	must(t, v.Captures.AwaitAll(h.ctx()))
 	setQuota(nil)
 	h.restart()
 	v = h.Volume("sandbox")
 	wantRefusal("the status", v.Status().Err)
 	wantRefusal("the next call", capture("second"))
 	must(t, capture("second"))
-	snapshot, err := v.AwaitCapture(h.ctx(), "second")
+	snapshot, err := v.Captures.Await(h.ctx(), "second")
 	must(t, err)
 	must(t, v.Status().Err)
 	expectSnapshot(t, h.repository, snapshot, want)
-	_, err = v.AwaitCapture(h.ctx(), "first")
+	_, err = v.Captures.Await(h.ctx(), "first")
 	wantRefusal("the handle", err)
 	wantRefusal("the repeat", capture("first"))
 }
@@ -167,12 +167,12 @@ func aFullBacklogMakesACaptureWait(t *testing.T, h *host) {
 	if err := tryCapture(soon, v, volume.PublishOptions{Token: "third"}); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("a capture beyond the bound ended with %v", err)
 	}
-	if err := v.StopIfSaved(soon, ""); err == nil {
+	if err := v.Unsaved.StopIfNone(soon, ""); err == nil {
 		t.Fatal("the volume could be closed with captures waiting")
 	}
 	h.intercept.Store(nil)
 	must(t, tryCapture(h.ctx(), v, volume.PublishOptions{Token: "third"}))
-	must(t, v.StopIfSaved(h.ctx(), ""))
+	must(t, v.Unsaved.StopIfNone(h.ctx(), ""))
 	must(t, v.Close(h.ctx()))
 	_, err := h.CapturedBeforeClose(h.ctx(), "sandbox", v.ID(), "third")
 	must(t, err)
@@ -202,7 +202,7 @@ func aRebootEndsCaptures(t *testing.T, h *host) {
 	h.intercept.Store(nil)
 	h.start()
 	v = h.Volume("sandbox")
-	if _, err := v.AwaitCapture(h.ctx(), "lost"); !errors.Is(err, volume.ErrUnknownCapture) {
+	if _, err := v.Captures.Await(h.ctx(), "lost"); !errors.Is(err, volume.ErrUnknownCapture) {
 		t.Errorf("the handle has %v", err)
 	}
 	if err := tryCapture(h.ctx(), v, volume.PublishOptions{Token: "lost"}); err == nil {

@@ -135,7 +135,7 @@ type PublishOptions struct {
 	// describes merges, and no entry is about the option itself.
 	Last bool
 	// Token, if set, makes a checkpoint safe to repeat. If an earlier checkpoint with the same token
-	// has made a snapshot, Publish answers as Volume.Published does, and acts like Discard.
+	// has made a snapshot, Publish answers as Receipts.Published does, and acts like Discard.
 	Token string
 	// Mode is the caller's word for how it has made the checkpoint's content, such as with a VM or without.
 	// If it is set, a repeat of the token must give the same.
@@ -149,7 +149,7 @@ type PublishOptions struct {
 	WorkingSet pipeline.WorkingSet
 	// SaveAs, if set, names a new sandbox. This is its first checkpoint, and the volume writes it from then on.
 	SaveAs string
-	// Suspends has the effect of Volume.MarkSuspended, even if the snapshot appears only after its caller has gone.
+	// Suspends has the effect of Receipts.MarkSuspended, even if the snapshot appears only after its caller has gone.
 	Suspends bool
 }
 
@@ -184,7 +184,7 @@ func (c *Checkpoint) publishAndNote(ctx context.Context, o PublishOptions) (*api
 	err = c.v.explainDamage(err, c.v.record.Snapshot)
 	c.v.failure = failure{err, c.generation}
 	if place := c.v.record.Sandbox; place != nil && o.SaveAs == "" {
-		c.v.noteRefusal(*place, err)
+		c.v.Place.noteRefusal(*place, err)
 	}
 	return snapshot, err
 }

@@ -30,7 +30,7 @@ const closedDir = "closed"
 // closedSweepEvery is how often old entries are removed from closedDir.
 const closedSweepEvery = time.Hour
 
-// PublishedBeforeClose is Volume.Published for a volume that has been closed. An ID of 0 stands for the
+// PublishedBeforeClose is Receipts.Published for a volume that has been closed. An ID of 0 stands for the
 // last volume that had the name.
 func (m *Manager) PublishedBeforeClose(ctx context.Context, name string, id uint64, o PublishOptions) (*api.Snapshot, error) {
 	return published(ctx, receipt.Dir(m.closedPath(name, id)), nil, o, m.confirm)
@@ -149,7 +149,7 @@ func (m *Manager) keepReceipts(id uint64, record volumeRecord, isSaved bool) {
 }
 
 // SpendToken makes CheckTokenUnspent refuse the volume's open. That is done at the open, because a close may find the disk full.
-func (v *Volume) SpendToken() error { return v.m.spend(v.name, v.Opening()) }
+func (rs *Receipts) SpendToken() error { return rs.v.m.spend(rs.v.name, rs.Opening()) }
 
 // spend writes the link of an open that has a token. If the link is there, it gets a new life, which takes no room.
 func (m *Manager) spend(name string, opening *receipt.Receipt) error {
@@ -192,7 +192,7 @@ func (m *Manager) dropClosed(now time.Time) {
 	dir := filepath.Join(m.options.Dir, closedDir)
 	ofOpenVolumes := map[string]bool{}
 	for _, v := range m.Volumes() {
-		if opening := v.Opening(); opening != nil {
+		if opening := v.Receipts.Opening(); opening != nil {
 			ofOpenVolumes[m.spentPath(v.name, opening.Token)] = true
 		}
 	}

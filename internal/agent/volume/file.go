@@ -2,10 +2,8 @@ package volume
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
-	"syscall"
 
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 )
@@ -154,10 +152,10 @@ func (v *Volume) Sync() error {
 		return v.broken
 	}
 	if err := v.checkWrites(); err != nil {
-		return v.noteIfRefusal(err)
+		return v.Refusals.noteIf(err)
 	}
-	v.syncReceipt()
-	return v.noteIfRefusal(v.overlay.Flush())
+	v.Receipts.sync()
+	return v.Refusals.noteIf(v.overlay.Flush())
 }
 
 // checkWrites reports whether the local disk has lost any write, or a reboot could hide their loss.
@@ -173,27 +171,7 @@ func (v *Volume) afterChange(err error) error {
 	if err == nil {
 		_ = v.recordUnsaved() // the change has been made; Sync tries this again, and reports its error
 	}
-	return v.noteIfRefusal(err)
-}
-
-// TakeRefusal reports whether a change or a sync may have failed for lack of room since the last call.
-func (v *Volume) TakeRefusal() bool { return v.refused.Swap(false) }
-
-// NoteRefusal makes the next TakeRefusal return true.
-func (v *Volume) NoteRefusal() { v.refused.Store(true) }
-
-// NoteRefusedWriter says that a process's write has failed for lack of room. The pid is 0 if that process cannot be seen.
-func (v *Volume) NoteRefusedWriter(pid int) { v.refusedWriter.Store(int64(pid)) }
-
-// RefusedWriter returns what NoteRefusedWriter was last told, or 0.
-func (v *Volume) RefusedWriter() (pid int) { return int(v.refusedWriter.Load()) }
-
-// noteIfRefusal returns its argument.
-func (v *Volume) noteIfRefusal(err error) error {
-	if errors.Is(err, syscall.ENOSPC) {
-		v.NoteRefusal()
-	}
-	return err
+	return v.Refusals.noteIf(err)
 }
 
 // recordUnsaved makes durable that there are unsaved changes, so that their loss is reported after a

@@ -42,7 +42,7 @@ func (m *Manager) adoptFollowers() (followers []*follower) {
 	byID := map[uint64]*Volume{}
 	for _, v := range m.allVolumes() {
 		byID[v.id] = v
-		for _, c := range v.captures.Waiting() {
+		for _, c := range v.Captures.backlog.Waiting() {
 			v.outcomes.expect(c.Generation)
 		}
 		if v.broken == nil && (v.record.Follows != nil || m.replaced[v.replaces] != nil) {
@@ -192,7 +192,7 @@ func (f *follower) takeOver() error {
 	}
 	old.cancel(ErrClosed)
 	return old.remove(func(old *Volume) {
-		opening, _ := old.receipts().Read(receipt.OpenKey)
+		opening, _ := old.Receipts.dir().Read(receipt.OpenKey)
 		_ = v.m.spend(old.name, opening) // This makes the directory for the link.
 		if first := old.record.First; first != 0 {
 			_ = os.Symlink(filepath.Base(v.m.closedPath(old.name, first)), v.m.closedPath(old.name, old.id)) // as in keepReceipts
@@ -238,7 +238,7 @@ func (f *follower) inherit(ctx context.Context) error {
 
 // moveReceipts swaps the two volumes' directories of receipts, since there may be a day's worth. Until then, the new volume has only that of its rollback.
 func (f *follower) moveReceipts() error {
-	from, to := f.replaced.receipts(), f.v.receipts()
+	from, to := f.replaced.Receipts.dir(), f.v.Receipts.dir()
 	entries, err := os.ReadDir(string(to))
 	if err != nil || len(entries) > 1 {
 		return err

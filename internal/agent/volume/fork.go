@@ -63,7 +63,7 @@ func (m *Manager) Fork(ctx context.Context, v *Volume, at ForkPoint, children []
 	}
 	for i, child := range made {
 		if child != nil && children[i].Receipt != nil {
-			err = errors.Join(err, child.ForgetOpening())
+			err = errors.Join(err, child.Receipts.ForgetOpening())
 		}
 		if child != nil {
 			err = errors.Join(err, child.Close(ctx))
@@ -87,7 +87,7 @@ func (m *Manager) GrantForks(ctx context.Context, children []Child) error {
 			continue
 		}
 		all.Go(func() error {
-			if err := v.Extend(ctx, child.Grant); err != nil {
+			if err := v.Grant.Extend(ctx, child.Grant); err != nil {
 				return fmt.Errorf("the grant of %s: %w", child.Name, err)
 			}
 			return nil
@@ -106,7 +106,7 @@ func (p *point) fork(parent *Volume, child Child) (*Volume, error) {
 	v, err := p.open(parent, record, func(v *Volume) error {
 		p.makeStart(v)
 		if child.Receipt != nil {
-			if err := v.receipts().Create(receipt.OpenKey, child.Receipt); err != nil {
+			if err := v.Receipts.dir().Create(receipt.OpenKey, child.Receipt); err != nil {
 				return err
 			}
 		}

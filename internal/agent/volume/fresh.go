@@ -15,7 +15,7 @@ func (v *Volume) IsFresh(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, nil
 	}
-	unsaved := checkSaved(view, v.createdFiles(), "")
+	unsaved := checkSaved(view, v.Unsaved.createdFiles(), "")
 	view.Release()
 	status := v.Status()
 	v.mu.Lock()

@@ -93,7 +93,7 @@ func (v *Volume) lineage() []*Volume {
 
 func waitingIn(volumes []*Volume) (waiting []*backlog.Capture) {
 	for _, v := range volumes {
-		waiting = append(waiting, v.captures.Waiting()...)
+		waiting = append(waiting, v.Captures.backlog.Waiting()...)
 	}
 	return waiting
 }

@@ -176,7 +176,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 	}
 	m.tasks.start(m.closeReturned)
 	for _, v := range m.Volumes() {
-		v.confirmPlace()
+		v.Place.confirm()
 	}
 	m.tasks.start(m.holds.takeTicket)
 	m.tasks.start(m.keepChainsHeld)
@@ -206,10 +206,10 @@ type OpenOptions struct {
 // fetches the chain's indexes, and nothing else before it returns.
 func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions) (*Volume, error) {
 	if snapshot == "" && o.ForkOf != nil { // Its latest checkpoint may be a capture.
-		if err := cmp.Or(await(ctx, o.ForkOf.settled), o.ForkOf.AwaitCaptures(ctx)); err != nil {
+		if err := cmp.Or(await(ctx, o.ForkOf.settled), o.ForkOf.Captures.AwaitAll(ctx)); err != nil {
 			return nil, err
 		}
-		if err := o.ForkOf.takeUnheardFailure(); err != nil {
+		if err := o.ForkOf.Captures.takeUnheardFailure(); err != nil {
 			return nil, err
 		}
 	}
@@ -279,7 +279,7 @@ func (m *Manager) Create(ctx context.Context, name string, sizes map[string]int6
 			extension.Release()
 			return nil, err
 		}
-		v.setExtension(extension)
+		v.Grant.setExtension(extension)
 		return v, nil
 	})
 }

@@ -47,7 +47,7 @@ func (s *stacker) startMerge(urgency layer.Urgency) {
 
 // startOwnMerge starts a merge that no other volume uses. For inherited, see planMerge.
 func (s *stacker) startOwnMerge(urgency layer.Urgency, inherited int) {
-	job := mergeJob{placement: s.placement, extension: s.v.extension, base: s.v.base, urgency: urgency}
+	job := mergeJob{placement: s.placement, extension: s.v.Grant.extension, base: s.v.base, urgency: urgency}
 	s.runMerge(&merge{covers: s.v.base.depth()}, func(ctx context.Context) (*chain, error) { return s.v.m.merge(ctx, job, inherited) })
 }
 

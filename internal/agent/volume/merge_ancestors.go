@@ -68,7 +68,7 @@ func (s *stacker) awaitAncestors(ctx context.Context, urgency layer.Urgency) {
 
 // joinAncestors starts a merge whose result is the shared copy.
 func (s *stacker) joinAncestors(urgency layer.Urgency) {
-	job := mergeJob{placement: s.placement, extension: s.v.extension, base: s.v.base, urgency: urgency}
+	job := mergeJob{placement: s.placement, extension: s.v.Grant.extension, base: s.v.base, urgency: urgency}
 	scope := s.mergeScope()
 	m := &merge{covers: s.inherited()}
 	m.shared = s.v.m.ancestors.Join(ancestors.Request[*chain]{

@@ -117,7 +117,7 @@ func (m *Manager) migrateOpening(name string, text []byte) error {
 	if call, has := call.(interface{ GetToken() string }); has {
 		r.Token = call.GetToken()
 	}
-	return v.receipts().Create(receipt.OpenKey, r)
+	return v.Receipts.dir().Create(receipt.OpenKey, r)
 }
 
 // migrateMemory gives a record the name of its memory file. If the disk is full, the disk gets that with the record's next change.

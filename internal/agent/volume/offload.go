@@ -290,7 +290,7 @@ func (o *offloader) offload(ctx context.Context, c *Checkpoint) error {
 func (o *offloader) tryStoreSoon(ctx context.Context, namespace string) error {
 	ctx, cancel := context.WithTimeout(ctx, trialTime)
 	defer cancel()
-	trial, err := o.v.storeTrial(ctx, placement{namespace: namespace})
+	trial, err := o.v.Trial.store(ctx, placement{namespace: namespace})
 	if err == nil {
 		trial.Release()
 	}
@@ -309,10 +309,10 @@ func (s *stacker) storeMemory(ctx context.Context, generation uint64, namespace 
 	if err != nil {
 		return nil, err
 	}
-	if err := s.v.settleExtension(ctx); err != nil {
+	if err := s.v.Grant.settleExtension(ctx); err != nil {
 		return nil, err
 	}
-	cited, err := s.v.citations(ctx, parent)
+	cited, err := s.v.Grant.citations(ctx, parent)
 	if err != nil {
 		return nil, err
 	}

@@ -155,9 +155,9 @@ func TestOffloadedMemoryCountsAsUnsaved(t *testing.T) {
 	if dirty := v.Status().DirtyBytes; dirty != block || v.File("memory").IsUnwritten() {
 		t.Errorf("the volume has %d unsaved bytes, or its memory passes for unwritten", dirty)
 	}
-	if err := v.StopIfSaved(h.ctx(), ""); !errors.Is(err, api.UnsavedWrites) {
+	if err := v.Unsaved.StopIfNone(h.ctx(), ""); !errors.Is(err, api.UnsavedWrites) {
 		t.Fatalf("a close got %v", err)
 	}
 	publish(t, h, v)
-	must(t, v.StopIfSaved(h.ctx(), ""))
+	must(t, v.Unsaved.StopIfNone(h.ctx(), ""))
 }

@@ -46,18 +46,18 @@ type finder struct {
 // capture returns the point of a token's capture. It waits for the bucket only if it cannot share that capture's files.
 func (f finder) capture(ctx context.Context, token string) (*point, error) {
 	for _, w := range f.v.lineage() {
-		c := w.captures.Find(token)
+		c := w.Captures.backlog.Find(token)
 		if c != nil && c.Omit == "" { // Otherwise the overlay has bytes that the capture leaves out.
 			if p, err := f.share(w, c.Generation, false); p != nil || err != nil {
 				return p, err
 			}
 		}
 		if c != nil {
-			if err := w.awaitEnd(ctx, c); err != nil {
+			if err := w.Captures.awaitEnd(ctx, c); err != nil {
 				return nil, err
 			}
 		}
-		r, err := receiptOf(w.receipts(), w.lastRecordedReceipt(), token)
+		r, err := receiptOf(w.Receipts.dir(), w.Receipts.lastRecorded(), token)
 		switch {
 		case err != nil:
 			return nil, err
@@ -66,7 +66,7 @@ func (f finder) capture(ctx context.Context, token string) (*point, error) {
 		case r != nil:
 			return f.durable(ctx, r.Snapshot.Head, r.Snapshot.Id)
 		case c != nil && c.Failure != nil:
-			return nil, w.reportFailure(c)
+			return nil, w.Captures.reportFailure(c)
 		}
 	}
 	return nil, ErrUnknownCapture
@@ -251,10 +251,10 @@ func inheritTerms(v, from *Volume) error {
 	}
 	v.record.Terms = from.record.Terms
 	v.record.Borrowed = v.record.Borrowed || from.record.Borrowed
-	latest := cmp.Or(from.renewal, from.extension, from.base).holder()
+	latest := cmp.Or(from.Grant.renewal, from.Grant.extension, from.base).holder()
 	if latest != v.base.holder() && latest.record.Owner != "" {
 		latest.Retain()
-		v.extension, v.record.Extension = latest, &latest.record
+		v.Grant.extension, v.record.Extension = latest, &latest.record
 	}
 	return nil
 }

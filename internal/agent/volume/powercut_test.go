@@ -59,7 +59,7 @@ func TestAPowerCutEndsOnlyTheCapturesThatWait(t *testing.T) {
 	v := create(t, h, "sandbox", map[string]int64{"disk": block})
 	write(t, v, "disk", noise(block), 0)
 	must(t, tryCapture(h.ctx(), v, volume.PublishOptions{Token: "durable"}))
-	saved, err := v.AwaitCapture(h.ctx(), "durable")
+	saved, err := v.Captures.Await(h.ctx(), "durable")
 	must(t, err)
 	h.refuseUploads()
 	write(t, v, "disk", noise(block), 0)
@@ -74,10 +74,10 @@ func TestAPowerCutEndsOnlyTheCapturesThatWait(t *testing.T) {
 	rebooted.start()
 	defer rebooted.kill()
 	found := rebooted.Volume("sandbox")
-	if snapshot, err := found.AwaitCapture(rebooted.ctx(), "durable"); snapshot.GetId() != saved.Id {
+	if snapshot, err := found.Captures.Await(rebooted.ctx(), "durable"); snapshot.GetId() != saved.Id {
 		t.Errorf("the durable capture has %v and %v", snapshot, err)
 	}
-	if _, err := found.AwaitCapture(rebooted.ctx(), "waiting"); !errors.Is(err, volume.ErrUnknownCapture) {
+	if _, err := found.Captures.Await(rebooted.ctx(), "waiting"); !errors.Is(err, volume.ErrUnknownCapture) {
 		t.Errorf("the waiting capture has %v", err)
 	}
 	expect(t, found, want)

@@ -61,17 +61,17 @@ func (p *publisher) publish(ctx context.Context, generation uint64, o PublishOpt
 	if err := p.finishEarlier(ctx); err != nil {
 		return nil, fmt.Errorf("the checkpoint before has no outcome yet: %w", err)
 	}
-	if earlier, err := v.Published(ctx, o); earlier != nil || err != nil {
+	if earlier, err := v.Receipts.Published(ctx, o); earlier != nil || err != nil {
 		return earlier, err
 	}
-	if err := cmp.Or(p.checkRecovered(o), v.checkTerms(), v.checkLabels(o.Labels)); err != nil {
+	if err := cmp.Or(p.checkRecovered(o), v.Grant.checkTerms(), v.Grant.checkLabels(o.Labels)); err != nil {
 		return nil, err
 	}
-	if err := v.settleExtension(ctx); err != nil {
+	if err := v.Grant.settleExtension(ctx); err != nil {
 		return nil, err
 	}
 	o.SaveAs = v.record.saveAs(o)
-	_ = v.holdUnderExtension(ctx) // the upload asks again
+	_ = v.Grant.holdUnderExtension(ctx) // the upload asks again
 	to, err := p.destinationOf(ctx, o)
 	if err != nil {
 		return nil, err
@@ -361,7 +361,7 @@ func (p *publisher) advance(snapshot *api.Snapshot) error {
 	}
 	p.setPublished(nil)
 	if record.Extension == nil {
-		v.setExtension(nil)
+		v.Grant.setExtension(nil)
 	}
 	return nil
 }

@@ -89,7 +89,7 @@ func TestTheLatestCheckpointCanBeForkedAsSoonAsItIsNamed(t *testing.T) {
 	// The volume has an extension and no base, then a base alone, and then both.
 	for round := range 3 {
 		if round == 2 {
-			must(t, v.Extend(t.Context(), grant()))
+			must(t, v.Grant.Extend(t.Context(), grant()))
 		}
 		want := files{"disk": noise(block)}
 		write(t, v, "disk", want["disk"], 0)
@@ -204,7 +204,7 @@ func TestACheckpointIsConfirmedWithoutItsHoldIfItsSnapshotExists(t *testing.T) {
 	confirmed, err := checkpoint.Publish(h.ctx(), o)
 	must(t, err)
 	expectSnapshot(t, h.repository, confirmed, want)
-	if repeated, err := v.Published(h.ctx(), o); repeated.GetId() != confirmed.Id {
+	if repeated, err := v.Receipts.Published(h.ctx(), o); repeated.GetId() != confirmed.Id {
 		t.Errorf("the token of %s gave %v and %v", confirmed.Id, repeated, err)
 	}
 	h.restartCold()

@@ -26,7 +26,7 @@ func (v *Volume) IsConfirmedAfterReboot(ctx context.Context) (isConfirmed bool) 
 		}
 		cited, err := holdsOf(ctx, v.base)
 		if err == nil && !v.m.mayHoldOnlyCopy(ctx, v.record, cited...) {
-			isConfirmed, v.endsSaved = true, true
+			isConfirmed, v.Unsaved.endsSaved = true, true
 		}
 		return err
 	})

@@ -49,26 +49,26 @@ func (v *Volume) awaitHolds(ctx context.Context) {
 	}
 }
 
-// syncReceipt makes the receipt of the volume's hold outlast a power cut, as its synced writes will. If
+// sync makes the receipt of the volume's hold outlast a power cut, as its synced writes will. If
 // that fails, the next call tries again, and meanwhile the boot's ticket keeps the layers.
-func (v *Volume) syncReceipt() {
-	h := v.m.holds
-	if !v.hasSyncedReceipt.Load() && isClosed(h.journalOpen) {
-		v.hasSyncedReceipt.Store(h.journal.Sync() == nil)
+func (rs *Receipts) sync() {
+	h := rs.v.m.holds
+	if !rs.hasSynced.Load() && isClosed(h.journalOpen) {
+		rs.hasSynced.Store(h.journal.Sync() == nil)
 	}
 }
 
 // holdUnderExtension gives a recovered volume its new holds, with the terms of its latest grant. Until then, a
 // checkpoint would cite a hold of the earlier boot, whose terms may be older. It needs the lock of lockTerms.
 // It fails only if the catalog does not answer. After a refusal, the upload tries to do without, and says why it cannot.
-func (v *Volume) holdUnderExtension(ctx context.Context) error {
-	if !v.IsRecovered() {
+func (gr *Grant) holdUnderExtension(ctx context.Context) error {
+	if !gr.v.IsRecovered() {
 		return nil
 	}
-	if extension := cmp.Or(v.renewal, v.extension); extension != nil {
-		v.sponsorChains(extension)
+	if extension := cmp.Or(gr.renewal, gr.extension); extension != nil {
+		gr.v.sponsorChains(extension)
 	}
-	if err := v.holdChains(ctx); api.ReasonOf(err).Retryable() {
+	if err := gr.v.holdChains(ctx); api.ReasonOf(err).Retryable() {
 		return fmt.Errorf("the volume has its new grant, but no hold on its layers yet: %w", err)
 	}
 	return nil
@@ -76,7 +76,8 @@ func (v *Volume) holdUnderExtension(ctx context.Context) error {
 
 // needsSandboxForBase reports whether a grant is for the sandbox whose source a recovered volume lies on, and
 // has been refused a hold on. That source may be deleted, and then no grant for a snapshot reaches its layers.
-func (v *Volume) needsSandboxForBase(ctx context.Context, g client.Grant) bool {
+func (gr *Grant) needsSandboxForBase(ctx context.Context, g client.Grant) bool {
+	v := gr.v
 	if !v.IsRecovered() || v.rebooted.Sandbox == nil || v.rebooted.Sandbox.ID != g.Sandbox {
 		return false
 	}

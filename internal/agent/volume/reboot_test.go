@@ -42,7 +42,7 @@ func TestRecoveredFilesAreNoOlderThanAnAcknowledgedCheckpoint(t *testing.T) {
 	h.start()
 
 	v = h.Volume("sandbox")
-	acknowledged, err := v.Published(h.ctx(), options)
+	acknowledged, err := v.Receipts.Published(h.ctx(), options)
 	if acknowledged == nil {
 		t.Fatal("the repeat has no snapshot:", err)
 	}
@@ -71,7 +71,7 @@ func TestNoCheckpointIsAcknowledgedAheadOfAFlushThatFails(t *testing.T) {
 			h.start()
 
 			v = h.Volume("sandbox")
-			repeated, err := v.Published(h.ctx(), options)
+			repeated, err := v.Receipts.Published(h.ctx(), options)
 			must(t, err)
 			if acknowledged == nil && repeated == nil {
 				clear(content[block:]) // nobody has heard that this write is saved
@@ -125,7 +125,7 @@ func TestATokenKeepsItsSnapshotThoughTheFlushFails(t *testing.T) {
 
 			repeated, err := h.PublishedBeforeClose(h.ctx(), "sandbox", v.ID(), options)
 			if v = h.Volume("sandbox"); v != nil {
-				repeated, err = v.Published(h.ctx(), options)
+				repeated, err = v.Receipts.Published(h.ctx(), options)
 			}
 			if repeated.GetId() != first.Id {
 				t.Errorf("the token of %s has answered %v, %v", first.Id, repeated, err)

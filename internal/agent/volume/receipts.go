@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,24 +21,31 @@ import (
 // ones, so neither quick checkpoints nor a wrong clock can end it early.
 const keptReceipts = 1024
 
+// Receipts has the outcomes of the calls that have opened, saved and suspended a volume, so that a repeat gets the same answer.
+type Receipts struct {
+	v         *Volume
+	hasSynced atomic.Bool // see sync
+}
+
 // Published returns the snapshot that an earlier checkpoint with o's token has made, or nil if there
 // was none. It also knows of one whose Publish was finished after its caller gave up or died.
 //
 // It fails with api.SnapshotDeleted if that snapshot is gone, and with api.TokenMismatch if o states
 // another namespace, other labels, another lifetime or another mode than the earlier checkpoint.
-func (v *Volume) Published(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
-	return published(ctx, v.receipts(), v.lastRecordedReceipt(), o, v.Confirm)
+func (rs *Receipts) Published(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
+	return published(ctx, rs.dir(), rs.lastRecorded(), o, rs.Confirm)
 }
 
-// lastRecordedReceipt must come before a look at the receipts' files, because a checkpoint files its receipt before it replaces this one.
-func (v *Volume) lastRecordedReceipt() *receipt.Receipt {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.record.Last
+// lastRecorded must come before a look at the receipts' files, because a checkpoint files its receipt before it replaces this one.
+func (rs *Receipts) lastRecorded() *receipt.Receipt {
+	rs.v.mu.Lock()
+	defer rs.v.mu.Unlock()
+	return rs.v.record.Last
 }
 
 // AwaitOutcome waits until a token's checkpoint has an outcome, if its Publish may have been sent.
-func (v *Volume) AwaitOutcome(ctx context.Context, token string) error {
+func (rs *Receipts) AwaitOutcome(ctx context.Context, token string) error {
+	v := rs.v
 	v.mu.Lock()
 	next := v.record.Next
 	v.mu.Unlock()
@@ -72,7 +80,7 @@ func (v *Volume) whenSettled(ctx context.Context, do func(context.Context) error
 // A confirmer is Receipt.Confirm, with the holds that it may cite.
 type confirmer func(context.Context, *receipt.Receipt) (*api.Snapshot, error)
 
-// published is Volume.Published for the receipts in a directory, and for a last one, which may be nil or have no file yet.
+// published is Receipts.Published for the receipts in a directory, and for a last one, which may be nil or have no file yet.
 func published(ctx context.Context, receipts receipt.Dir, last *receipt.Receipt, o PublishOptions, confirm confirmer) (*api.Snapshot, error) {
 	r, err := receiptOf(receipts, last, o.Token)
 	if r == nil {
@@ -105,13 +113,13 @@ func (o PublishOptions) Wanted() receipt.Wanted {
 }
 
 // Confirm is Receipt.Confirm for one of the volume's snapshots.
-func (v *Volume) Confirm(ctx context.Context, r *receipt.Receipt) (*api.Snapshot, error) {
-	return v.citing(ctx, func(host *client.Host) (*api.Snapshot, error) { return r.Confirm(ctx, host) })
+func (rs *Receipts) Confirm(ctx context.Context, r *receipt.Receipt) (*api.Snapshot, error) {
+	return rs.v.citing(ctx, func(host *client.Host) (*api.Snapshot, error) { return r.Confirm(ctx, host) })
 }
 
 // confirmFiles is Receipt.ConfirmFiles for one of the volume's snapshots.
-func (v *Volume) confirmFiles(ctx context.Context, r *receipt.Receipt) (*api.Snapshot, error) {
-	return v.citing(ctx, func(host *client.Host) (*api.Snapshot, error) { return r.ConfirmFiles(ctx, host) })
+func (rs *Receipts) confirmFiles(ctx context.Context, r *receipt.Receipt) (*api.Snapshot, error) {
+	return rs.v.citing(ctx, func(host *client.Host) (*api.Snapshot, error) { return r.ConfirmFiles(ctx, host) })
 }
 
 // findSnapshot asks the catalog for a snapshot by its ID or name.
@@ -139,20 +147,21 @@ func (d *disk) receiptsOf(id uint64) receipt.Dir {
 	return receipt.Dir(filepath.Join(d.path(volumesDir, id), receiptsDir))
 }
 
-func (v *Volume) receipts() receipt.Dir { return v.m.disk.receiptsOf(v.id) }
+func (rs *Receipts) dir() receipt.Dir { return rs.v.m.disk.receiptsOf(rs.v.id) }
 
 // Opening returns OpenOptions.Receipt, or nil if that is forgotten or cannot be read.
-func (v *Volume) Opening() *receipt.Receipt {
-	r, _ := v.receipts().Read(receipt.OpenKey) // no request is then taken for a repeat
+func (rs *Receipts) Opening() *receipt.Receipt {
+	r, _ := rs.dir().Read(receipt.OpenKey) // no request is then taken for a repeat
 	return r
 }
 
 // ForgetOpening makes Opening return nil, and undoes SpendToken.
-func (v *Volume) ForgetOpening() error {
-	if opening := v.Opening(); opening != nil && v.m.CheckTokenUnspent(v.name, opening) != nil {
+func (rs *Receipts) ForgetOpening() error {
+	v := rs.v
+	if opening := rs.Opening(); opening != nil && v.m.CheckTokenUnspent(v.name, opening) != nil {
 		_ = os.Remove(v.m.spentPath(v.name, opening.Token)) // at worst, a repeat needs a new token
 	}
-	return os.Remove(v.receipts().Path(receipt.OpenKey))
+	return os.Remove(rs.dir().Path(receipt.OpenKey))
 }
 
 // errNotFlushed means that a reboot could recover files that are older than a published checkpoint. Nobody may hear
@@ -209,9 +218,9 @@ func (p *publisher) writeReceipt(snapshot *api.Snapshot) error {
 	}
 	v.setRecord(record)
 	if p.receiptsWritten%keptReceipts == 0 {
-		v.receipts().DropOld(keptReceipts)
+		v.Receipts.dir().DropOld(keptReceipts)
 		// If a reboot took the open's receipt, its repeat would make a volume that lacks this one. There may be none.
-		_ = dirs.Sync(v.receipts().Path(receipt.OpenKey))
+		_ = dirs.Sync(v.Receipts.dir().Path(receipt.OpenKey))
 	}
 	p.receiptsWritten++
 	return v.m.disk.fileReceipt(v.id, record.Last)

@@ -236,7 +236,7 @@ func TestATokenIsRememberedThroughACrashOfTheDisk(t *testing.T) {
 	must(t, err)
 
 	h.replaceDisk(t, loopdisk.Copy(t, image))
-	repeated, err := h.Volume("sandbox").Published(h.ctx(), o)
+	repeated, err := h.Volume("sandbox").Receipts.Published(h.ctx(), o)
 	if err != nil || repeated.GetId() != first.Id {
 		t.Fatalf("the token of %s gave %v and %v", first.Id, repeated, err)
 	}

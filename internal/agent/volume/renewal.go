@@ -9,22 +9,23 @@ import (
 
 // An upload can outlast a grant, so Extend must not wait for one. While a checkpoint builds and uploads its layer, it
 // lends the lock Volume.publishing to Extend. That then changes only the fields of the record that no upload reads, and
-// leaves its hold in Volume.renewal, because the upload may be about to cite the extension.
+// leaves its hold in Grant.renewal, because the upload may be about to cite the extension.
 
 // lockTerms takes the lock Volume.publishing, or borrows it from an upload.
-func (v *Volume) lockTerms(ctx context.Context) (unlock func(), isLent bool, err error) {
+func (gr *Grant) lockTerms(ctx context.Context) (unlock func(), isLent bool, err error) {
 	select {
-	case v.publishing <- struct{}{}:
-		return v.publishing.give, false, nil
-	case v.lent <- struct{}{}:
-		return v.lent.give, true, nil
+	case gr.v.publishing <- struct{}{}:
+		return gr.v.publishing.give, false, nil
+	case gr.lent <- struct{}{}:
+		return gr.lent.give, true, nil
 	case <-ctx.Done():
 		return nil, false, context.Cause(ctx)
 	}
 }
 
-// adoptGrant records a grant's hold, and takes over the caller's use of it unless that fails.
-func (v *Volume) adoptGrant(extension *chain, isLent bool) error {
+// adopt records a grant's hold, and takes over the caller's use of it unless that fails.
+func (gr *Grant) adopt(extension *chain, isLent bool) error {
+	v := gr.v
 	record := v.record
 	record.extendWith(extension)
 	if err := v.m.disk.rewriteVolume(v.id, record); err != nil {
@@ -32,9 +33,9 @@ func (v *Volume) adoptGrant(extension *chain, isLent bool) error {
 	}
 	v.mu.Lock()
 	v.record.extendWith(extension)
-	place := &v.extension
+	place := &gr.extension
 	if isLent {
-		place = &v.renewal
+		place = &gr.renewal
 	}
 	old := *place
 	*place = extension
@@ -56,17 +57,17 @@ func (r *volumeRecord) extendWith(extension *chain) {
 func (p *publisher) uploadThroughRenewals(ctx context.Context, generation uint64, o PublishOptions) (next *chain, omits string, isRenewed bool, err error) {
 	v := p.v
 	for {
-		v.lent.give()
+		v.Grant.lent.give()
 		next, omits, err = v.stacker.upload(ctx, generation, o)
 		if errors.Is(err, api.TokenExpired) { // Its request has waited through a long outage, and the next has a new token.
 			next, omits, err = v.stacker.upload(ctx, generation, o)
 		}
-		_ = v.lent.take(context.Background()) // Extend gives it back when its own context ends
+		_ = v.Grant.lent.take(context.Background()) // Extend gives it back when its own context ends
 		isRenewed = p.promoteRenewal()
 		if !isRenewed || !errors.Is(err, api.GrantLapsed) {
 			return next, omits, isRenewed, err
 		}
-		if err := v.settleExtension(ctx); err != nil {
+		if err := v.Grant.settleExtension(ctx); err != nil {
 			return nil, "", true, err
 		}
 	}
@@ -75,20 +76,20 @@ func (p *publisher) uploadThroughRenewals(ctx context.Context, generation uint64
 // promoteRenewal makes the renewal the extension, and reports whether there was one.
 func (p *publisher) promoteRenewal() bool {
 	v := p.v
-	if v.renewal == nil {
+	if v.Grant.renewal == nil {
 		return false
 	}
-	v.setExtension(v.renewal)
+	v.Grant.setExtension(v.Grant.renewal)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.renewal = nil
+	v.Grant.renewal = nil
 	return true
 }
 
 // citeRenewal returns the holds with which to publish a chain whose own terms may have lapsed.
 func (p *publisher) citeRenewal(ctx context.Context) ([]string, error) {
-	if err := p.v.settleExtension(ctx); err != nil {
+	if err := p.v.Grant.settleExtension(ctx); err != nil {
 		return nil, err
 	}
-	return p.v.citations(ctx)
+	return p.v.Grant.citations(ctx)
 }

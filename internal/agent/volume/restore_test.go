@@ -120,7 +120,7 @@ func TestARestoreJustAfterAPublishLosesNoWrite(t *testing.T) {
 				if !errors.Is(err, api.NotGranted) {
 					t.Errorf("the restore has lost the volume's grant, but its checkpoint ended with %v", err)
 				}
-				err = v.Extend(ctx, grant())
+				err = v.Grant.Extend(ctx, grant())
 			}
 			must(t, err)
 			expect(t, v, want)
@@ -189,7 +189,7 @@ func TestACheckpointThatARecoveryHasLostIsNotConfirmed(t *testing.T) {
 				t.Fatalf("%s was confirmed, and the catalog has %v", confirmed.Id, listed)
 			}
 			expectSnapshot(t, r, confirmed, want)
-			repeated, err := v.Published(ctx, o)
+			repeated, err := v.Receipts.Published(ctx, o)
 			if repeated.GetId() != confirmed.Id || v.Status().Snapshot != confirmed.Id {
 				t.Errorf("%s was confirmed, but its token gives %v and %v, and the status names %s", confirmed.Id, repeated, err, v.Status().Snapshot)
 			}

@@ -65,8 +65,8 @@ func (m *Manager) RollBack(ctx context.Context, v *Volume, o RollbackOptions) (*
 		next.outcomes.expect(next.record.Opened)
 	}
 	p.begin(next, v)
-	next.resumeCaptures()
-	next.confirmPlace()
+	next.Captures.resume()
+	next.Place.confirm()
 	return next, nil
 }
 
@@ -87,11 +87,11 @@ func (r rollback) check(ctx context.Context) error {
 		return fmt.Errorf("%w: the grant of volume %s does not let it roll its sandbox back; extend it with one that has may_roll_back", api.NotGranted, v.name)
 	}
 	if wanted := r.wanted(); wanted != nil {
-		if err := cmp.Or(v.checkTerms(), v.checkDestination(PublishOptions{Labels: wanted.Labels})); err != nil {
+		if err := cmp.Or(v.Grant.checkTerms(), v.checkDestination(PublishOptions{Labels: wanted.Labels})); err != nil {
 			return err
 		}
 	}
-	return v.awaitRoomToCapture(ctx)
+	return v.Captures.awaitRoom(ctx)
 }
 
 // isGranted foresees a node's check of the rollback's checkpoint, so that a refusal drops no writes.
@@ -172,16 +172,16 @@ func (r rollback) prepare(next *Volume, p *point) error {
 	} else {
 		r.keepStart(next)
 	}
-	if err := os.Mkdir(string(next.receipts()), 0o700); err != nil {
+	if err := os.Mkdir(string(next.Receipts.dir()), 0o700); err != nil {
 		return err
 	}
 	if r.o.Receipt != nil {
-		if err := next.receipts().Create(receipt.OpenKey, r.o.Receipt); err != nil {
+		if err := next.Receipts.dir().Create(receipt.OpenKey, r.o.Receipt); err != nil {
 			return err
 		}
 	}
 	if wanted := next.record.Rollback; wanted != nil {
-		if err := next.captures.Add(&backlog.Capture{Token: r.o.Token, Generation: next.record.Opened, Wanted: *wanted}); err != nil {
+		if err := next.Captures.backlog.Add(&backlog.Capture{Token: r.o.Token, Generation: next.record.Opened, Wanted: *wanted}); err != nil {
 			return err
 		}
 	}

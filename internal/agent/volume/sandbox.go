@@ -55,7 +55,7 @@ func (m *Manager) openPlace(ctx context.Context, name string, o OpenOptions, tak
 		_ = m.holds.awaitReleases(ctx) // so that the caller can try another host at once
 	}
 	if err == nil {
-		v.confirmPlace()
+		v.Place.confirm()
 	}
 	return v, err
 }
@@ -143,7 +143,7 @@ func (p *publisher) noteSequence(published *client.Draft) {
 		return
 	}
 	if earlier := v.record.Sandbox; earlier != nil && earlier.ID != sent.Sandbox {
-		v.leaveSandbox()
+		v.Place.leave()
 	}
 	record := v.record
 	if sent.StayOpen {
@@ -157,21 +157,22 @@ func (p *publisher) noteSequence(published *client.Draft) {
 	v.setRecord(record)
 }
 
-// leaveSandbox frees the volume's place, if it has one. A place from another boot is left to the
+// leave frees the volume's place, if it has one. A place from another boot is left to the
 // fence of its holder, because the directory may be a copy of one whose machine still runs.
-func (v *Volume) leaveSandbox() {
+func (p *Place) leave() {
+	v := p.v
 	if v.record.Sandbox != nil && v.record.Boot == v.m.options.BootID {
 		v.m.holds.closeSandbox(*v.record.Sandbox)
 	}
 }
 
-// leaveNextSandbox frees the place that an unfinished checkpoint with SaveAs may yet take. It keeps that checkpoint's
+// leaveNext frees the place that an unfinished checkpoint with SaveAs may yet take. It keeps that checkpoint's
 // hold meanwhile, so that the journal has its request, and the next Manager would do the same.
-func (v *Volume) leaveNextSandbox() {
-	if v.next == nil {
+func (p *Place) leaveNext() {
+	if p.v.next == nil {
 		return
 	}
-	h, next := v.m.holds, v.next.chain
+	h, next := p.v.m.holds, p.v.next.chain
 	if isClosed(next.inherited) && (next.draft == nil || !next.draft.PublishRequest().GetCheckpoint().GetStayOpen()) {
 		return
 	}

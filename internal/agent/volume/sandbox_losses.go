@@ -12,22 +12,24 @@ import (
 
 // checkSandboxIsWhole returns an error unless the catalog says that no layer of the work which the volume has saved in its sandbox is
 // missing or given up. The mere deletion of that checkpoint does not count, because the sandbox may have moved on.
-func (v *Volume) checkSandboxIsWhole(ctx context.Context) error {
+func (u *Unsaved) checkSandboxIsWhole(ctx context.Context) error {
+	v := u.v
 	v.mu.Lock()
 	work, isOfSandbox := v.record.Work, v.record.Sandbox != nil
 	v.mu.Unlock()
 	if !isOfSandbox {
 		return nil
 	}
-	err := confirmWork(ctx, work, v.LastReceipt(), v.Confirm)
-	if errors.Is(err, api.SnapshotDeleted) && !v.hasLostItsLayers(ctx) {
+	err := confirmWork(ctx, work, v.Receipts.Last(), v.Receipts.Confirm)
+	if errors.Is(err, api.SnapshotDeleted) && !u.hasLostItsLayers(ctx) {
 		return nil
 	}
 	return err
 }
 
 // hasLostItsLayers reports whether the catalog has given up the volume's chain, or confirms no hold on it.
-func (v *Volume) hasLostItsLayers(ctx context.Context) bool {
+func (u *Unsaved) hasLostItsLayers(ctx context.Context) bool {
+	v := u.v
 	v.mu.Lock()
 	base := v.base
 	isOpen := base != nil && v.ctx.Err() == nil // as in retainChains

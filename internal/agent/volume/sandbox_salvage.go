@@ -12,7 +12,7 @@ import (
 // A salvage can lose even a promised open, and its undoing can bring one back.
 func (m *Manager) checkPlaces(host *client.Host) {
 	for _, v := range m.Volumes() {
-		m.tasks.start(func() { v.checkPlace(host) })
+		m.tasks.start(func() { v.Place.check(host) })
 	}
 }
 
@@ -37,7 +37,8 @@ func (m *Manager) closeReturned() {
 	}
 }
 
-func (v *Volume) checkPlace(host *client.Host) {
+func (p *Place) check(host *client.Host) {
+	v := p.v
 	v.mu.Lock()
 	place := v.record.Sandbox
 	v.mu.Unlock()
@@ -50,10 +51,10 @@ func (v *Volume) checkPlace(host *client.Host) {
 		case v.m.holds.host.Load() != host: // The check that follows a later salvage decides.
 			return
 		case err == nil:
-			v.resetStanding(*place, Promised)
+			p.resetStanding(*place, Promised)
 			return
 		case endsPlace(err):
-			v.resetStanding(*place, Deposed)
+			p.resetStanding(*place, Deposed)
 			v.m.log.Warn("after a salvage, a volume is no longer its sandbox's writer; save it with --save-as", "volume", v.name)
 			return
 		case !api.ReasonOf(err).Retryable():
@@ -67,10 +68,11 @@ func (v *Volume) checkPlace(host *client.Host) {
 }
 
 // resetStanding is noteStanding for a verdict that replaces all earlier ones.
-func (v *Volume) resetStanding(place client.SandboxWriter, standing Standing) {
+func (p *Place) resetStanding(place client.SandboxWriter, standing Standing) {
+	v := p.v
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.record.Sandbox.Is(place) {
-		v.verdict = verdict{*v.record.Sandbox, standing}
+		p.verdict = verdict{*v.record.Sandbox, standing}
 	}
 }

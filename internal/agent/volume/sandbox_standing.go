@@ -25,13 +25,19 @@ type verdict struct {
 	standing Standing
 }
 
+// A Place follows a volume's place as the writer of a sandbox, which the volume's record has.
+type Place struct {
+	v       *Volume
+	verdict verdict // it needs the lock Volume.mu
+}
+
 // standing needs the lock Volume.mu.
-func (v *Volume) standing() Standing {
-	place := v.record.Sandbox
+func (p *Place) standing() Standing {
+	place := p.v.record.Sandbox
 	switch {
 	case place == nil:
-	case v.verdict.place.Is(*place) && v.verdict.place.Sequence == place.Sequence: // A checkpoint outdates it.
-		return v.verdict.standing
+	case p.verdict.place.Is(*place) && p.verdict.place.Sequence == place.Sequence: // A checkpoint outdates it.
+		return p.verdict.standing
 	case place.Provisional:
 		return Provisional
 	}
@@ -39,50 +45,53 @@ func (v *Volume) standing() Standing {
 }
 
 // noteStanding ignores a place that the volume has left.
-func (v *Volume) noteStanding(place client.SandboxWriter, standing Standing) {
+func (p *Place) noteStanding(place client.SandboxWriter, standing Standing) {
+	v := p.v
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.record.Sandbox.Is(place) {
-		v.verdict = verdict{*v.record.Sandbox, max(standing, v.standing())}
+		p.verdict = verdict{*v.record.Sandbox, max(standing, p.standing())}
 	}
 }
 
 // noteRefusal takes the outcome of a checkpoint to the volume's own sandbox. It needs the lock Volume.mu.
-func (v *Volume) noteRefusal(place client.SandboxWriter, err error) {
+func (p *Place) noteRefusal(place client.SandboxWriter, err error) {
 	if isDeposed(err) {
-		v.verdict = verdict{place, Deposed}
+		p.verdict = verdict{place, Deposed}
 	}
 }
 
 // AwaitPromise returns nil once the volume's place is promised, or if it has none.
-func (v *Volume) AwaitPromise(ctx context.Context) error {
+func (p *Place) AwaitPromise(ctx context.Context) error {
+	v := p.v
 	v.mu.Lock()
 	place := v.record.Sandbox
-	standing := v.standing()
+	standing := p.standing()
 	v.mu.Unlock()
 	if standing == Promised {
 		return nil
 	}
 	err := v.m.holds.host.Load().ConfirmSandbox(ctx, *place)
 	if err == nil {
-		v.noteStanding(*place, Promised)
+		p.noteStanding(*place, Promised)
 	} else if endsPlace(err) {
-		v.noteStanding(*place, Deposed)
+		p.noteStanding(*place, Deposed)
 	}
 	return adviseDeposed(err)
 }
 
-// confirmPlace finds out in the background what becomes of a provisional place.
-func (v *Volume) confirmPlace() {
+// confirm finds out in the background what becomes of a provisional place.
+func (p *Place) confirm() {
+	v := p.v
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.standing() != Provisional {
+	if p.standing() != Provisional {
 		return
 	}
 	v.m.tasks.start(func() {
 		var pause backoff.Backoff
 		for {
-			switch err := v.AwaitPromise(v.ctx); {
+			switch err := p.AwaitPromise(v.ctx); {
 			case err == nil:
 				v.m.log.Info("a volume's place as its sandbox's writer is promised", "volume", v.name)
 				return

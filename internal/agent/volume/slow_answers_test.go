@@ -74,7 +74,7 @@ func TestRollCallsAndSchedulesEndThoughAnswersTakeLong(t *testing.T) {
 	checks := map[string]func() error{
 		"the roll call": h.CheckForRollCall,
 		"the schedule": func() error {
-			_, err := v.NeedsCheckpoint(h.ctx())
+			_, err := v.Unsaved.NeedsCheckpoint(h.ctx())
 			return err
 		},
 	}

@@ -15,36 +15,36 @@ import (
 var ErrSuperseded = errors.New("the volume has had another checkpoint during its suspension; suspend it again")
 
 // MarkSuspended records, durably, that a suspension has chosen the volume's last snapshot.
-func (v *Volume) MarkSuspended(ctx context.Context, snapshot string) error {
-	return v.whenSettled(ctx, func(context.Context) error {
-		if v.record.Snapshot != snapshot {
+func (rs *Receipts) MarkSuspended(ctx context.Context, snapshot string) error {
+	return rs.v.whenSettled(ctx, func(context.Context) error {
+		if rs.v.record.Snapshot != snapshot {
 			return ErrSuperseded
 		}
-		return v.saveMark(true)
+		return rs.saveMark(true)
 	})
 }
 
 // UnmarkSuspended is for a VM that may have run since MarkSuspended.
-func (v *Volume) UnmarkSuspended(ctx context.Context) error {
-	if !v.LastReceipt().Suspends {
+func (rs *Receipts) UnmarkSuspended(ctx context.Context) error {
+	if !rs.Last().Suspends {
 		return nil
 	}
-	return v.whenSettled(ctx, func(context.Context) error { return v.saveMark(false) })
+	return rs.v.whenSettled(ctx, func(context.Context) error { return rs.saveMark(false) })
 }
 
-func (v *Volume) saveMark(suspends bool) error {
-	record := v.record
+func (rs *Receipts) saveMark(suspends bool) error {
+	record := rs.v.record
 	last := *record.lastReceipt()
 	last.Suspends = suspends
 	record.Last = &last
-	return v.saveDurably(record)
+	return rs.v.saveDurably(record)
 }
 
-// LastReceipt returns the receipt of Status.Snapshot. The caller must not change it.
-func (v *Volume) LastReceipt() *receipt.Receipt {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.record.lastReceipt()
+// Last returns the receipt of Status.Snapshot. The caller must not change it.
+func (rs *Receipts) Last() *receipt.Receipt {
+	rs.v.mu.Lock()
+	defer rs.v.mu.Unlock()
+	return rs.v.record.lastReceipt()
 }
 
 // lastReceipt makes up a receipt for a snapshot that has none, such as the one that was opened.
@@ -59,10 +59,10 @@ func (r volumeRecord) lastReceipt() *receipt.Receipt {
 }
 
 // Suspension returns the receipt that a suspension has marked, or nil if the volume may have changed since.
-func (v *Volume) Suspension() *receipt.Receipt {
+func (rs *Receipts) Suspension() *receipt.Receipt {
 	// The order matters, because a checkpoint replaces the receipt first, and then drops the overlay's changes.
-	isUnchanged := errors.Is(v.broken, errStoresLost) || !v.HasChanges()
-	if last := v.LastReceipt(); isUnchanged && last.Suspends {
+	isUnchanged := errors.Is(rs.v.broken, errStoresLost) || !rs.v.HasChanges()
+	if last := rs.Last(); isUnchanged && last.Suspends {
 		return last
 	}
 	return nil

@@ -16,12 +16,21 @@ import (
 // new hold inherits them from the base's (docs/how-to/grants.md). A new grant makes a hold of its
 // own, the extension. The next checkpoint cites that first, and so moves the volume to its terms.
 
+// A Grant has a volume's right to write. Its chains need the lock Volume.mu.
+type Grant struct {
+	v         *Volume
+	extension *chain // as in the record; changing it takes Volume.publishing too
+	renewal   *chain // the extension that has arrived during an upload; see renewal.go
+	lent      turn   // free only during an upload
+}
+
 // Extend gives the volume the terms of a new grant, from its next checkpoint on. The grant
 // must be for the volume's namespace, and no older than its present one. It can be repeated with the same grant.
 //
 // The grant need name no snapshot. If the catalog has lost the volume's holds, it
 // should name the latest of the volume's snapshots that is left, for the checkpoint to lie on.
-func (v *Volume) Extend(ctx context.Context, grant string) error {
+func (gr *Grant) Extend(ctx context.Context, grant string) error {
+	v := gr.v
 	if v.broken != nil {
 		return v.broken
 	}
@@ -35,7 +44,7 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	defer v.m.tasks.end()
 	ctx, cancel := within(ctx, v.ctx)
 	defer cancel()
-	unlock, isLent, err := v.lockTerms(ctx)
+	unlock, isLent, err := gr.lockTerms(ctx)
 	if err != nil {
 		return err
 	}
@@ -44,13 +53,13 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	case v.closed:
 		return ErrClosed
 	case present.GetToken() == g.Token:
-		return v.holdUnderExtension(ctx)
+		return gr.holdUnderExtension(ctx)
 	case g.Namespace == "":
 		return fmt.Errorf("%w: the grant names no namespace", api.InvalidArgument)
 	case present != nil && present.Namespace != g.Namespace:
 		return fmt.Errorf("%w: the grant is for the namespace %q, and the volume's is %q", api.InvalidArgument, g.Namespace, present.Namespace)
 	}
-	if err := cmp.Or(v.checkNotOlder(g), v.checkLabelsKept(g)); err != nil {
+	if err := cmp.Or(gr.checkNotOlder(g), gr.checkLabelsKept(g)); err != nil {
 		return err
 	}
 	// Finish any earlier checkpoint first. If it finished later, it would release the extension
@@ -59,30 +68,30 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 		return fmt.Errorf("the last checkpoint has no outcome yet: %w", err)
 	}
 	claim := v.m.holds.claim
-	if v.needsSandboxForBase(ctx, g) {
+	if gr.needsSandboxForBase(ctx, g) {
 		claim = v.m.holds.claimThroughSandbox
 	}
 	extension, err := v.m.holds.useGrant(ctx, grant, claim)
 	if err != nil {
 		return explain(err)
 	}
-	if err := v.adoptGrant(extension, isLent); err != nil {
+	if err := gr.adopt(extension, isLent); err != nil {
 		extension.Release()
 		return err
 	}
 	v.m.holds.rescue.Notify()
-	return v.holdUnderExtension(ctx) // the next grant takes the place of this one, and may name no snapshot
+	return gr.holdUnderExtension(ctx) // the next grant takes the place of this one, and may name no snapshot
 }
 
 // checkNotOlder refuses a renewal that a later one has overtaken. A fork's first grant is exempt, because the
 // fork's terms are its original's.
-func (v *Volume) checkNotOlder(g client.Grant) error {
-	present, _ := ids.ParseToken(v.record.Terms.GetToken()) // a volume with no grant takes any
+func (gr *Grant) checkNotOlder(g client.Grant) error {
+	present, _ := ids.ParseToken(gr.v.record.Terms.GetToken()) // a volume with no grant takes any
 	offered, err := ids.ParseToken(g.Token)
 	if err != nil {
 		return fmt.Errorf("%w: the grant's token: %w", api.InvalidArgument, err)
 	}
-	if v.record.Borrowed || offered.UnixMilli() >= present.UnixMilli() {
+	if gr.v.record.Borrowed || offered.UnixMilli() >= present.UnixMilli() {
 		return nil
 	}
 	return fmt.Errorf("%w: the volume keeps its grant, which was signed after this one; to replace it, sign another", api.NotGranted)
@@ -91,12 +100,12 @@ func (v *Volume) checkNotOlder(g client.Grant) error {
 // checkLabelsKept refuses a grant that says nothing of a label which the volume's checkpoints have had. Lookups
 // and retention rules would miss the later ones. Only a grant can give a label, so none can be carried over.
 // A fork's first grant is exempt, because the fork's labels are its original's.
-func (v *Volume) checkLabelsKept(g client.Grant) error {
-	if v.record.Borrowed {
+func (gr *Grant) checkLabelsKept(g client.Grant) error {
+	if gr.v.record.Borrowed {
 		return nil
 	}
 	var dropped []string
-	for name, value := range v.record.Terms.GetLabels() {
+	for name, value := range gr.v.record.Terms.GetLabels() {
 		if _, fixed := g.Labels[name]; !fixed && !slices.Contains(g.HostLabels, name) {
 			dropped = append(dropped, name+"="+value)
 		}
@@ -110,10 +119,11 @@ func (v *Volume) checkLabelsKept(g client.Grant) error {
 }
 
 // checkTerms returns an error if a volume could write until a recovery took its terms, and has no new grant yet.
-func (v *Volume) checkTerms() error {
+func (gr *Grant) checkTerms() error {
+	v := gr.v
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.base == nil || v.extension != nil || v.record.Terms.GetNamespace() == "" {
+	if v.base == nil || gr.extension != nil || v.record.Terms.GetNamespace() == "" {
 		return nil
 	}
 	if hold := v.base.holder().hold.Load(); hold == nil || !hold.LostItsTerms() {
@@ -124,9 +134,9 @@ func (v *Volume) checkTerms() error {
 
 // checkLabels refuses a fork's checkpoint that would have only its original's labels. A lookup
 // by label would take it for the original's.
-func (v *Volume) checkLabels(labels map[string]string) error {
-	inherited := v.record.Terms.GetLabels()
-	if !v.record.Borrowed || len(inherited) == 0 || len(labels) > 0 {
+func (gr *Grant) checkLabels(labels map[string]string) error {
+	inherited := gr.v.record.Terms.GetLabels()
+	if !gr.v.record.Borrowed || len(inherited) == 0 || len(labels) > 0 {
 		return nil
 	}
 	return fmt.Errorf("%w: it is a fork, and would have only its original's labels %v, so a lookup would take its checkpoints for the original's; "+
@@ -135,8 +145,8 @@ func (v *Volume) checkLabels(labels map[string]string) error {
 }
 
 // settleExtension keeps a checkpoint from citing a lost hold whose successor has the terms. The caller must hold the lock Volume.publishing.
-func (v *Volume) settleExtension(ctx context.Context) error {
-	_, err := settledHoldsOf(ctx, v.extension)
+func (gr *Grant) settleExtension(ctx context.Context) error {
+	_, err := settledHoldsOf(ctx, gr.extension)
 	return err
 }
 
@@ -156,11 +166,11 @@ func settledHoldsOf(ctx context.Context, chains ...*chain) ([]string, error) {
 }
 
 // setExtension takes over the caller's use of a chain, which may be nil, and releases the one before.
-func (v *Volume) setExtension(extension *chain) {
-	v.mu.Lock()
-	old := v.extension
-	v.extension = extension
-	v.mu.Unlock()
+func (gr *Grant) setExtension(extension *chain) {
+	gr.v.mu.Lock()
+	old := gr.extension
+	gr.extension = extension
+	gr.v.mu.Unlock()
 	if old != nil {
 		old.Release()
 	}
@@ -168,8 +178,8 @@ func (v *Volume) setExtension(extension *chain) {
 
 // citations returns the holds for a request to cite: first the one with the volume's terms, then
 // the base's, and then those of other chains. The caller must hold the lock Volume.publishing.
-func (v *Volume) citations(ctx context.Context, others ...*chain) ([]string, error) {
-	return holdsOf(ctx, append([]*chain{v.extension, v.base}, others...)...)
+func (gr *Grant) citations(ctx context.Context, others ...*chain) ([]string, error) {
+	return holdsOf(ctx, append([]*chain{gr.extension, gr.v.base}, others...)...)
 }
 
 // retainChains returns the chains whose holds a fork cites, so that no checkpoint releases those
@@ -184,7 +194,7 @@ func (v *Volume) retainChains() (chains []*chain, latest string, err error) {
 	if v.ctx.Err() != nil { // letGo takes mu between ending the context and releasing the chains
 		return nil, "", ErrClosed
 	}
-	if extension := cmp.Or(v.renewal, v.extension); extension != nil {
+	if extension := cmp.Or(v.Grant.renewal, v.Grant.extension); extension != nil {
 		chains = append(chains, extension)
 	}
 	chains = append(chains, v.base)

@@ -3,21 +3,28 @@ package volume
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/pipeline"
+	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/layer"
 )
 
-// A trial is an empty layer. It shows whether a checkpoint that keeps a VM paused can be expected to end.
+// A Trial seals an empty layer. That shows whether a checkpoint that keeps a VM paused can be expected to end.
+type Trial struct {
+	v        *Volume
+	timeout  backoff.Timeout
+	isCutOff atomic.Bool
+}
 
 // savingTrialTime is the first limit of CheckSaving.
 const savingTrialTime = 5 * time.Second
 
-// storeTrial returns a trial's chain, which must be released. It takes no lock, because earlier checkpoints keep theirs through an outage.
-func (v *Volume) storeTrial(ctx context.Context, where placement) (*chain, error) {
-	chains, _, err := v.retainChains()
+// store returns a trial's chain, which must be released. It takes no lock, because earlier checkpoints keep theirs through an outage.
+func (t *Trial) store(ctx context.Context, where placement) (*chain, error) {
+	chains, _, err := t.v.retainChains()
 	if err != nil {
 		return nil, err
 	}
@@ -28,10 +35,10 @@ func (v *Volume) storeTrial(ctx context.Context, where placement) (*chain, error
 	if err != nil {
 		return nil, err
 	}
-	return v.m.store(ctx, newLayer{
+	return t.v.m.store(ctx, newLayer{
 		placement: where,
 		cited:     cited,
-		relative:  v.m.holds.empty(),
+		relative:  t.v.m.holds.empty(),
 		purpose:   pipeline.Trial,
 		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
 			return b.Build(ctx, layer.Input{Name: "trial", Whole: true})
@@ -41,24 +48,25 @@ func (v *Volume) storeTrial(ctx context.Context, where placement) (*chain, error
 
 // CheckSaving fails with api.Unavailable if a trial for a checkpoint's namespace is not sealed within seconds. It allows
 // twice the time after each failure, so a store that is only slow passes in the end. A refusal is no failure, since the checkpoint gets that too.
-func (v *Volume) CheckSaving(ctx context.Context, o PublishOptions) error {
+func (t *Trial) CheckSaving(ctx context.Context, o PublishOptions) error {
 	began := time.Now()
-	trying, cancel := v.trialTimeout.Try(ctx, savingTrialTime)
+	trying, cancel := t.timeout.Try(ctx, savingTrialTime)
 	defer cancel()
-	err := v.sealTrial(trying, o)
+	err := t.seal(trying, o)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	isLate := err != nil && trying.Err() != nil
-	v.isCutOff.Store(isLate)
+	t.isCutOff.Store(isLate)
 	if !isLate {
 		return nil
 	}
 	return fmt.Errorf("%w: the catalog and the bucket have taken nothing of volume %s for %v: %v",
-		api.Unavailable, v.name, time.Since(began).Round(time.Second), err)
+		api.Unavailable, t.v.name, time.Since(began).Round(time.Second), err)
 }
 
-func (v *Volume) sealTrial(ctx context.Context, o PublishOptions) error {
+func (t *Trial) seal(ctx context.Context, o PublishOptions) error {
+	v := t.v
 	v.mu.Lock()
 	namespace, err := v.namespaceOf(o)
 	where := placement{namespace: namespace}
@@ -69,7 +77,7 @@ func (v *Volume) sealTrial(ctx context.Context, o PublishOptions) error {
 	if err != nil {
 		return err
 	}
-	trial, err := v.storeTrial(ctx, where)
+	trial, err := t.store(ctx, where)
 	if err != nil {
 		return err
 	}
@@ -78,4 +86,4 @@ func (v *Volume) sealTrial(ctx context.Context, o PublishOptions) error {
 }
 
 // WasCutOff reports whether the last CheckSaving has failed.
-func (v *Volume) WasCutOff() bool { return v.isCutOff.Load() }
+func (t *Trial) WasCutOff() bool { return t.isCutOff.Load() }

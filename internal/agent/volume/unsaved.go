@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
+	"github.com/tidemark/tidemark/internal/base/backoff"
 )
 
 // confirmWait bounds how long a close or a schedule first waits for the catalog's word on a checkpoint.
@@ -19,53 +20,62 @@ const confirmWait = 20 * time.Second
 
 const closeAdvice = "take a checkpoint first, or close it with --discard"
 
-// StopIfSaved makes the volume refuse every read and change, so that Close drops nothing. If the volume may have
+// Unsaved finds out whether a volume has changes that no snapshot has.
+type Unsaved struct {
+	v *Volume
+	// These limit StopIfNone and NeedsCheckpoint.
+	closeTimeout, scheduleTimeout backoff.Timeout
+	endsSaved                     bool // StopIfNone has found nothing to lose; it needs the lock Volume.publishing
+}
+
+// StopIfNone makes the volume refuse every read and change, so that Close drops nothing. If the volume may have
 // changes that no snapshot has, it fails with api.UnsavedWrites and does nothing. It also fails if the catalog does not say.
 // It first waits for the captures so far.
 //
 // A suspension gives its snapshot. That must be the volume's last, and must exist whether it has changes or not.
 // The changes to a file that it has left out are then dropped.
-func (v *Volume) StopIfSaved(ctx context.Context, suspendedIn string) error {
+func (u *Unsaved) StopIfNone(ctx context.Context, suspendedIn string) error {
+	v := u.v
 	if v.hasLostAllWrites() {
-		return v.staysOpen(errors.New(ErrRebooted.Error())) // only its text, since the reason must be api.UnsavedWrites
+		return u.staysOpen(errors.New(ErrRebooted.Error())) // only its text, since the reason must be api.UnsavedWrites
 	}
-	if errors.Is(v.broken, errStoresLost) && v.Suspension() == nil {
+	if errors.Is(v.broken, errStoresLost) && v.Receipts.Suspension() == nil {
 		return nil // it has had no write
 	}
-	if err := v.AwaitCaptures(ctx); err != nil {
+	if err := v.Captures.AwaitAll(ctx); err != nil {
 		return err
 	}
-	if err := v.checkUnchanged(suspendedIn); err != nil {
-		return v.staysOpen(err) // this needs no wait
+	if err := u.checkUnchanged(suspendedIn); err != nil {
+		return u.staysOpen(err) // this needs no wait
 	}
-	ctx, cancel := v.closeTimeout.Try(ctx, confirmWait)
+	ctx, cancel := u.closeTimeout.Try(ctx, confirmWait)
 	defer cancel()
 	return v.whenSettled(ctx, func(ctx context.Context) error {
-		err := v.confirmForClose(ctx, suspendedIn)
+		err := u.confirmForClose(ctx, suspendedIn)
 		if receipt.IsLost(err) {
-			return v.staysOpen(fmt.Errorf("%v; %s", err, closeAdvice))
+			return u.staysOpen(fmt.Errorf("%v; %s", err, closeAdvice))
 		}
 		if err != nil {
 			return fmt.Errorf("volume %s stays open: %w", v.name, err)
 		}
 		if v.overlay != nil {
-			if err := v.overlay.CloseIf(v.savedCheck(suspendedIn)); err != nil {
-				return v.staysOpen(err)
+			if err := v.overlay.CloseIf(u.savedCheck(suspendedIn)); err != nil {
+				return u.staysOpen(err)
 			}
 		}
-		v.endsSaved = true
+		u.endsSaved = true
 		return nil
 	})
 }
 
-func (v *Volume) staysOpen(why error) error {
-	return fmt.Errorf("%w: volume %s stays open: %w", api.UnsavedWrites, v.name, why)
+func (u *Unsaved) staysOpen(why error) error {
+	return fmt.Errorf("%w: volume %s stays open: %w", api.UnsavedWrites, u.v.name, why)
 }
 
 // checkUnchanged returns an error if the files may differ from the last checkpoint.
-func (v *Volume) checkUnchanged(suspendedIn string) error {
-	check := v.savedCheck(suspendedIn)
-	view, err := v.view()
+func (u *Unsaved) checkUnchanged(suspendedIn string) error {
+	check := u.savedCheck(suspendedIn)
+	view, err := u.v.view()
 	if errors.Is(err, ErrClosed) || errors.Is(err, errStoresLost) {
 		return nil
 	}
@@ -77,8 +87,9 @@ func (v *Volume) checkUnchanged(suspendedIn string) error {
 }
 
 // savedCheck returns checkSaved for the volume's present record.
-func (v *Volume) savedCheck(suspendedIn string) func(*overlay.View) error {
-	created := v.createdFiles()
+func (u *Unsaved) savedCheck(suspendedIn string) func(*overlay.View) error {
+	v := u.v
+	created := u.createdFiles()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	// After keepWrites, files that equal the base have undone the last checkpoint's changes.
@@ -108,19 +119,19 @@ func (v *Volume) savedCheck(suspendedIn string) func(*overlay.View) error {
 	}
 }
 
-func (v *Volume) confirmForClose(ctx context.Context, suspendedIn string) error {
-	last := v.LastReceipt()
+func (u *Unsaved) confirmForClose(ctx context.Context, suspendedIn string) error {
+	last := u.v.Receipts.Last()
 	if suspendedIn != "" {
 		if !last.Suspends || last.Snapshot.GetId() != suspendedIn {
 			return ErrSuperseded
 		}
-		_, err := v.Confirm(ctx, last)
+		_, err := u.v.Receipts.Confirm(ctx, last)
 		return err
 	}
-	if err := v.checkSandboxIsWhole(ctx); err != nil {
+	if err := u.checkSandboxIsWhole(ctx); err != nil {
 		return err
 	}
-	return confirmWork(ctx, v.workToConfirm(), last, v.confirmFiles)
+	return confirmWork(ctx, u.workToConfirm(), last, u.v.Receipts.confirmFiles)
 }
 
 // confirmWork returns nil if there is no work, or the catalog says that a snapshot has it.
@@ -137,7 +148,8 @@ func confirmWork(ctx context.Context, work, last *receipt.Receipt, confirm func(
 
 // workToConfirm returns the receipt of the snapshot on which the volume's saved changes depend, or nil if that needs no confirmation.
 // A sandbox keeps its head until somebody moves it or deletes the sandbox, so only the loss of a hold or a layer puts that in doubt.
-func (v *Volume) workToConfirm() *receipt.Receipt {
+func (u *Unsaved) workToConfirm() *receipt.Receipt {
+	v := u.v
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	isAtRisk := v.base != nil && v.base.atRisk()
@@ -148,22 +160,22 @@ func (v *Volume) workToConfirm() *receipt.Receipt {
 }
 
 // NeedsCheckpoint reports whether the volume has changes that are in no snapshot, or only in one that will expire.
-func (v *Volume) NeedsCheckpoint(ctx context.Context) (bool, error) {
-	if v.HasChanges() {
+func (u *Unsaved) NeedsCheckpoint(ctx context.Context) (bool, error) {
+	if u.v.HasChanges() {
 		return true, nil
 	}
-	ctx, cancel := v.scheduleTimeout.Try(ctx, confirmWait)
+	ctx, cancel := u.scheduleTimeout.Try(ctx, confirmWait)
 	defer cancel()
-	if err := v.checkSandboxIsWhole(ctx); receipt.IsLost(err) {
+	if err := u.checkSandboxIsWhole(ctx); receipt.IsLost(err) {
 		return true, nil
 	} else if err != nil {
 		return false, err
 	}
-	work := v.workToConfirm()
+	work := u.workToConfirm()
 	if work == nil {
 		return false, nil
 	}
-	snapshot, err := v.Confirm(ctx, work)
+	snapshot, err := u.v.Receipts.Confirm(ctx, work)
 	if receipt.IsLost(err) {
 		return true, nil
 	}
@@ -171,7 +183,8 @@ func (v *Volume) NeedsCheckpoint(ctx context.Context) (bool, error) {
 }
 
 // createdFiles returns the sizes that Create was given, or nil once the volume has a checkpoint.
-func (v *Volume) createdFiles() map[string]int64 {
+func (u *Unsaved) createdFiles() map[string]int64 {
+	v := u.v
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.record.Base.Generation > 0 {

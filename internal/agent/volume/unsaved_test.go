@@ -24,13 +24,13 @@ func TestACloseWaitsForTheOutcomeOfACheckpoint(t *testing.T) {
 		t.Fatal("the checkpoint has an outcome")
 	}
 	must(t, v.RemoveFile("lock"))
-	if err := v.StopIfSaved(h.ctx(), ""); err == nil {
+	if err := v.Unsaved.StopIfNone(h.ctx(), ""); err == nil {
 		t.Fatal("the removal counts as saved")
 	}
 	h.refuse.Store(nil)
-	if err := v.StopIfSaved(h.ctx(), ""); !errors.Is(err, api.UnsavedWrites) {
+	if err := v.Unsaved.StopIfNone(h.ctx(), ""); !errors.Is(err, api.UnsavedWrites) {
 		t.Fatalf("after the outcome, a close says: %v", err)
 	}
 	publish(t, h, v)
-	must(t, v.StopIfSaved(h.ctx(), ""))
+	must(t, v.Unsaved.StopIfNone(h.ctx(), ""))
 }

@@ -87,7 +87,7 @@ func (s *stacker) uploadOnSurvivors(ctx context.Context, c content) (*chain, err
 	if err != nil {
 		return nil, err
 	}
-	next.rescued = s.v.extension != nil
+	next.rescued = s.v.Grant.extension != nil
 	return next, nil
 }
 
@@ -113,11 +113,11 @@ func (s *stacker) uploadSmaller(ctx context.Context, c content, refusal error) (
 // includes what the others had. For replaces, see newLayer.
 func (s *stacker) uploadOnPrefix(ctx context.Context, c content, depth int, replaces int64) (*chain, error) {
 	s.dropMerge()
-	cited, err := s.v.citations(ctx)
+	cited, err := s.v.Grant.citations(ctx)
 	if err != nil {
 		return nil, err
 	}
-	prefix, err := s.v.m.holds.pinSurvivors(ctx, s.v.base, depth, cited, s.v.extension != nil)
+	prefix, err := s.v.m.holds.pinSurvivors(ctx, s.v.base, depth, cited, s.v.Grant.extension != nil)
 	if err != nil {
 		return nil, err
 	}

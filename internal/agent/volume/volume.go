@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/agent/backlog"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/room"
@@ -38,12 +37,15 @@ type Volume struct {
 	synced   atomic.Uint64    // a generation whose directory is known to outlast a power cut
 	syncing  sync.Mutex       // held while synced is raised
 
-	hasSyncedReceipt atomic.Bool  // see syncReceipt
-	refused          atomic.Bool  // see TakeRefusal
-	refusedWriter    atomic.Int64 // see RefusedWriter
-	isCutOff         atomic.Bool  // see WasCutOff
+	// Each of these has one of the volume's jobs.
+	Captures Captures
+	Grant    Grant
+	Place    Place
+	Receipts Receipts
+	Refusals Refusals
+	Trial    Trial
+	Unsaved  Unsaved
 
-	captures   *backlog.Backlog          // those that are not durable yet; see captures.go
 	incomplete atomic.Int64              // counts the checkpoints that may yet be added to
 	outcomes   outcomes                  // of those, for the forks that wait for them
 	settled    chan struct{}             // closed once it waits for no other volume; see follow.go
@@ -55,28 +57,22 @@ type Volume struct {
 	// publishing is held by whoever moves the volume from one chain to the next.
 	// Changing record, base and next takes mu too, so either is enough to read them.
 	publishing turn
-	lent       turn // free only during an upload; see renewal.go
 	stacker    stacker
 	publisher  publisher
 	closed     bool
-	endsSaved  bool // StopIfSaved has found nothing to lose
 
-	// These limit StopIfSaved, NeedsCheckpoint, IsConfirmedAfterReboot and rescueImage.
-	closeTimeout, scheduleTimeout, rebootTimeout, rescueTimeout backoff.Timeout
-	trialTimeout                                                backoff.Timeout // for CheckSaving
+	// These limit IsConfirmedAfterReboot and rescueImage.
+	rebootTimeout, rescueTimeout backoff.Timeout
 
-	mu        sync.Mutex
-	record    volumeRecord
-	base      *chain
-	next      *uploaded       // as in the record
-	omitted   *chain          // as in the record; changing it takes publishing too
-	extension *chain          // as in the record; changing it takes publishing too
-	renewal   *chain          // the extension that has arrived during an upload; see renewal.go
-	last      <-chan struct{} // closed once all checkpoints so far have ended
-	start     *chain          // as in the record; changing it takes publishing too
-	wanted    *receipt.Wanted // by the latest checkpoint that this process has begun to publish, or nil
-	failure   failure
-	verdict   verdict
+	mu      sync.Mutex
+	record  volumeRecord
+	base    *chain
+	next    *uploaded       // as in the record
+	omitted *chain          // as in the record; changing it takes publishing too
+	last    <-chan struct{} // closed once all checkpoints so far have ended
+	start   *chain          // as in the record; changing it takes publishing too
+	wanted  *receipt.Wanted // by the latest checkpoint that this process has begun to publish, or nil
+	failure failure
 	// isReplaced says that a rollback has given its name to another volume, or is about to.
 	isReplaced       bool
 	hasReleasedImage bool
@@ -85,10 +81,12 @@ type Volume struct {
 func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
 	none := make(chan struct{})
 	close(none)
-	v := &Volume{m: m, id: id, name: record.Name, replaces: record.Replaces, record: record, rebooted: record.Rebooted, publishing: newTurn(), lent: newTurn(), last: none, settled: none}
+	v := &Volume{m: m, id: id, name: record.Name, replaces: record.Replaces, record: record, rebooted: record.Rebooted, publishing: newTurn(), last: none, settled: none}
 	v.stacker.v, v.publisher.v = v, v
-	v.lent <- struct{}{}
-	v.captures = m.newBacklog(id)
+	v.Place.v, v.Receipts.v, v.Trial.v, v.Unsaved.v = v, v, v, v
+	v.Captures = Captures{v: v, backlog: m.newBacklog(id)}
+	v.Grant = Grant{v: v, lent: newTurn()}
+	v.Grant.lent <- struct{}{}
 	now := time.Now()
 	age := now.Sub(time.UnixMicro(record.Made))
 	v.made = now.Add(-max(age, 0)) // the clock may have been set back
@@ -166,7 +164,7 @@ func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
 		v.record.Image = v.image.id
 	}
 	if o.Receipt != nil {
-		if err := v.receipts().Create(receipt.OpenKey, o.Receipt); err != nil {
+		if err := v.Receipts.dir().Create(receipt.OpenKey, o.Receipt); err != nil {
 			return err
 		}
 	}
@@ -242,7 +240,7 @@ func (v *Volume) Status() Status {
 	status.SaveAs = v.record.saveAs(PublishOptions{})
 	status.Terms = v.record.Terms
 	status.Sandbox = v.record.Sandbox
-	status.Standing = v.standing()
+	status.Standing = v.Place.standing()
 	if status.Sandbox == nil && v.IsRecovered() {
 		status.Sandbox, status.Standing = v.rebooted.Sandbox, Deposed
 	}
@@ -259,7 +257,7 @@ func (v *Volume) Status() Status {
 	if v.image != nil {
 		status.Err = cmp.Or(v.image.holding().problem(), status.Err)
 	}
-	status.Err = cmp.Or(base.problem(), v.checkTerms(), status.Err)
+	status.Err = cmp.Or(base.problem(), v.Grant.checkTerms(), status.Err)
 	if v.IsRecovered() {
 		status.Err = errors.Join(v.rebootProblem(), status.Err)
 	}
@@ -352,9 +350,9 @@ func (v *Volume) Close(ctx context.Context) error {
 
 // leaveAll frees the places of a volume that is about to be removed, and keeps its receipts.
 func leaveAll(v *Volume) {
-	v.leaveSandbox()
-	v.leaveNextSandbox()
-	v.m.keepReceipts(v.id, v.record, v.endsSaved)
+	v.Place.leave()
+	v.Place.leaveNext()
+	v.m.keepReceipts(v.id, v.record, v.Unsaved.endsSaved)
 }
 
 // remove calls leave with the lock publishing, while the volume still has its record.
@@ -391,7 +389,7 @@ func (v *Volume) letGo() {
 	}
 	v.setNext(nil)
 	v.publisher.setPublished(nil)
-	v.setExtension(nil)
+	v.Grant.setExtension(nil)
 	v.setOmitted(nil)
 	v.outcomes.abandon()
 	if v.start != nil {

@@ -173,7 +173,7 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 		err = f.content.Sync()
 	}
 	if errors.Is(err, unix.ENOSPC) && !isWriteback {
-		f.directory.volume.NoteRefusedWriter(processOf(in.Pid))
+		f.directory.volume.Refusals.NoteWriter(processOf(in.Pid))
 	}
 	status = fs.fileStatus(f, err)
 	if isWriteback {
