@@ -107,3 +107,24 @@ With `aio=native`, parallel writes are 2.2 times slower than a local file's, and
 
 The agent could give every VMM's descriptor direct I/O, as in the trial above. That was not built. The kernel would then read straight into the guest's pinned pages, which write tracking does not see.
 So each capture would need the extra stops that only `cache=none` has now, and the tracker could no longer tell from a descriptor's flags that it needs them.
+
+## One reader for a file's queue
+
+A streak ended as soon as two requests waited, so 32 writes at once woke a sleeping reader each, only to take turns at the file's lock. Small writes to the same file now continue a streak.
+
+These are from `benchvm writes` on a quiet machine, with four cores. Each figure is how many times slower a volume was than a local file with QEMU's defaults, in three alternating runs.
+
+| | Defaults, before | After | `cache=none,aio=native`, before | After |
+|---|--:|--:|--:|--:|
+| Write 4 KiB, 32 at once | 9.4, 7.9, 11.9 | 9.3, 8.2, 11.8 | 2.6, 2.1, 3.3 | **2.4, 1.9, 2.6** |
+| Write 4 KiB | 2.3, 2.6, 2.2 | 2.4, 2.9, 2.5 | 1.4, 1.2, 1.1 | 1.2, 1.2, 1.3 |
+| Write 1 MiB | 3.0, 2.9, 3.1 | 3.0, 2.9, 3.2 | 2.0, 2.0, 2.1 | 2.1, 1.9, 2.1 |
+| Write 1 MiB, 4 at once | 3.4, 3.0, 3.0 | 3.1, 3.0, 3.1 | 1.6, 1.5, 1.4 | 1.5, 1.4, 1.7 |
+
+The first row gained 7 to 21% in each pair, which is less than the runs differ among themselves. Single small writes with the defaults were 4 to 15% slower in each pair, for which I know no cause. **The aim of 2 is missed with QEMU's defaults, and about met with the two options.**
+
+Direct I/O for every descriptor was tried again on that machine, with this change, in one run of two rounds. With the defaults, the four rows were 2.7, 2.6, 2.4 and 1.6, and reading cached blocks again took three times as long.
+So it would miss the aim too, and would add stops to each capture. It was not taken.
+
+What stands in the way is the kernel. A buffered write keeps its file locked for the whole round trip, so 32 writers get the rate of one or less. A large write is copied three times, or twice if it is direct, where a local file's is copied once.
+FUSE's write-back cache would end both, at the price given above.

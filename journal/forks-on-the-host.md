@@ -95,6 +95,11 @@ So the call is a tenth of the wait, and the rest is processor time for starting 
 A command's start has since gone from 35 ms of processor time to 22, by [holding off the collector](../internal/base/startheap/startheap.go). The next step is to start a VM without those two processes.
 What a fork surely gains today is that it needs no bucket.
 
+## Under real VMMs
+
+`TestFirecrackerIsForkedAndRolledBack` and its twin for QEMU run a guest under KVM that verifies every page. In each of four rounds they fork it, let all work on, kill the server in every other round, save a child, and take the parent back.
+Both passed at the first try, with Firecracker 1.16.2 under its seccomp filter and QEMU 7.2.
+
 ## What is left
 
 - A memory image keeps its links until its last VM ends, although the capture's layer has the same pages by then.

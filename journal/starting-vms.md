@@ -10,7 +10,7 @@ The operator lists machines in a file, and a caller names one. [The VM's record]
 
 - **A shell holds each VMM back until its record is stored.** If the server dies first, the shell's pipe closes and nothing runs. So no VMM exists that no server knows.
 - **A volume runs one VM.** The record says that it has run or was stopped, so a late repeat of a start brings nothing back, and the call needs no token.
-- **QEMU starts through `volume qemu`,** which has the filters and the opener. Firecracker is attached as before, and booted from the list's `config`.
+- **The server takes the steps of `volume qemu` itself;** see [below](#no-process-beside-the-vmm). Firecracker is attached as before, and booted from the list's `config`.
 - **The VMM works in a directory of links to the volume's files.** The list then needs no placeholders, so no caller's text gets into the operator's arguments. Only listed files are linked, since a wrapper could load a tenant's `os.py`.
 - **The console is a pair of named pipes.** Any server can open them, both VMMs put their serial port there, and a guest that prints without end fills no disk.
 
@@ -33,6 +33,21 @@ The second run of the example said that a VMM had exited, although it ran. `volu
 
 The first version checked a Firecracker's paths only after its load. But the load opens a drive for writing and creates a socket wherever the state says, as root, and its devices run while it is paused. So a pushed snapshot chose a path after all.
 It now runs under Landlock. Parsing the state first would have needed each release's format, and a mount namespace would have kept the agent's mount busy.
+
+## No process beside the VMM
+
+At first a QEMU started through `volume qemu`, which left an opener beside it, and a Firecracker through `volume confine`. Each start of this program takes about 30 ms of processor time on a busy machine, and 2,500 page faults. Twenty forks paid that forty times.
+
+| Option | Verdict |
+|---|---|
+| Turn aside during the program's initialisation, as the remapper does | 21 ms in place of 33, since most of the cost is in mapping the program. |
+| Hold the collector off altogether for short commands | 24 to 27 ms in place of 32 to 35. The padding that delays the collector starts one collection itself. Not built, since only a timer could turn it on again. |
+| The server answers QEMU's open | The listener would end with the server, and with it every balloon. The server would also open its own mount. |
+| **A thread of the server installs the filters or the Landlock rules, starts the shell, and ends** | Chosen. Those belong to a thread, and its children inherit them. The main thread must be avoided, because Go never ends that one. |
+| **One opener for all of a server's QEMUs** | Chosen with it. It gets each listener over a socket, and outlives the server until its last QEMU has gone. |
+
+The shell opens the saved state, and an isolated thread opens the volume's directory for Landlock, so the server never waits for its own mount. A misfit is now a refusal with its reason, and no longer the last words of a process.
+A VM in [a launcher's container](../docs/how-to/kubernetes.md#running-vms) still starts through the two commands, because the VMM's program exists only there.
 
 ## What was run
 
