@@ -41,3 +41,11 @@ One bucket, a lone chain and a purge wait for nothing. On a busy shard with twen
 With a stepped clock, twenty buckets and a chain of five dying every 10 ms, 1,001 layers took 1,001 requests without the wait, and 301 with it.
 On sixty machines with 28 buckets, the first twenty seconds at 80,000 references a second had 6,000 to 7,000 DELETE requests a second. The run before had 18,000, with 20 buckets. The two are no pair.
 The first version also made one bucket wait 10 ms. That gained nothing, and made a test depend on the time.
+
+## Sandboxes that leave the trash
+
+The benchmark deletes sandboxes with no time in the trash, so it had hidden this wall. A sandbox that expired, or whose stay ended, took a decision of its own, and the next waited for its commit.
+With the 12 to 19 ms that a commit takes on borrowed machines, that is 50 to 80 a second on a shard (calculated). At full size each shard sees 77 deletions a second.
+
+A decision now takes up to 64 sandboxes, or 32 KiB. In `BenchmarkTrash`, 3,000 sandboxes on nine shards were all gone 1.3 s after their stays had ended, against 1.9 s.
+That is one run each on a busy machine, where commits are quick, and includes up to a second between two looks.

@@ -54,23 +54,24 @@ func (sb Sandboxes) tidySandboxes(ctx context.Context, after sandbox.Due, clocks
 	if len(page) == 0 || expiry.MayRetain(&state) != nil {
 		return sandbox.Due{}, view.Err()
 	}
-	var now int64
-	for _, due := range page {
-		if box, _ := view.Sandbox(due.Serial); sandbox.HasWriter(view.View, box) {
-			continue // This only saves a decision, which would check it too.
+	// This only saves decisions, which would check it too.
+	due := slices.DeleteFunc(slices.Clone(page), func(due sandbox.Due) bool {
+		box, _ := view.Sandbox(due.Serial)
+		return sandbox.HasWriter(view.View, box)
+	})
+	if len(due) == 0 {
+		return page[len(page)-1], nil
+	}
+	now, err := clocks(ctx)
+	for err == nil && len(due) > 0 {
+		var done int
+		done, err = arbiter.Decide(ctx, sb.s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (int, error) { return sandbox.TidyAll(tx, due, now) })
+		if err == nil {
+			due = due[done:]
 		}
-		var err error
-		if now == 0 {
-			now, err = clocks(ctx)
-		}
-		for more := true; more && err == nil; {
-			more, err = arbiter.Decide(ctx, sb.s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (bool, error) {
-				return sandbox.Tidy(tx, due.Serial, now)
-			})
-		}
-		if err != nil {
-			return due, err // The next pass comes back to it.
-		}
+	}
+	if err != nil {
+		return due[0], err // The next pass comes back to it.
 	}
 	return page[len(page)-1], nil
 }

@@ -187,6 +187,20 @@ func ListDue(v *schema.View, after Due, now int64, limit int) (due []Due) {
 	return due
 }
 
+// TidyAll is Tidy for the first of some sandboxes, and for as many more as keep the decision to about a millisecond.
+// It returns how many it has finished with.
+func TidyAll(tx *catalog.Tx, due []Due, now int64) (done int, _ error) {
+	const mostSandboxes, mostBytes = 64, 32 << 10
+	for done < min(len(due), mostSandboxes) && tx.Written() < mostBytes {
+		more, err := Tidy(tx, due[done].Serial, now)
+		if err != nil || more {
+			return done, err
+		}
+		done++
+	}
+	return done, nil
+}
+
 // Tidy moves a sandbox on if it is still due by a time that several nodes' clocks have reached. An expired
 // sandbox waits while it has a writer. Tidy reports whether the sandbox has more checkpoints to purge.
 func Tidy(tx *catalog.Tx, serial uint64, now int64) (more bool, err error) {
