@@ -15,14 +15,17 @@ type class int
 const (
 	catalogOnly class = iota
 	needsStore
+	// Publishes wait for witnesses. If those that have piled up could keep witnesses out, no node would get rid of them.
+	witnessing
 	classes // how many there are
 )
 
 const (
 	// maxCalls bounds the calls in progress that need only the catalog, and
-	// maxStoreCalls the others. Together they bound the node's memory.
-	maxCalls      = 16384
-	maxStoreCalls = 8192
+	// maxStoreCalls and maxWitnessCalls the others. Together they bound the node's memory.
+	maxCalls        = 16384
+	maxStoreCalls   = 8192
+	maxWitnessCalls = 4096
 
 	// One shard may use a third of each limit, so that a busy or stalled shard leaves room for the
 	// rest. It also means that the shard's calls to the store fit into its arbiter's queue, even if
@@ -35,9 +38,12 @@ const (
 	maxStoreStreams = MaxStreams * 3 / 4
 )
 
-var nodeLimits = [classes]int64{catalogOnly: maxCalls, needsStore: maxStoreCalls}
+var nodeLimits = [classes]int64{catalogOnly: maxCalls, needsStore: maxStoreCalls, witnessing: maxWitnessCalls}
 
 func classOf(procedure string) class {
+	if procedure == api.PeerServiceWitnessProcedure {
+		return witnessing
+	}
 	if limit.NeedsStore(procedure) {
 		return needsStore
 	}
@@ -53,7 +59,7 @@ func classIn(ctx context.Context) class {
 }
 
 func (c class) overloaded(what string) error {
-	if c == needsStore {
+	if c != catalogOnly {
 		return api.Errorf(api.Overloaded, "%s has too many calls that wait for the store; back off and retry with the same token", what)
 	}
 	return api.Errorf(api.Overloaded, "%s has too many calls in progress; back off and retry with the same token", what)

@@ -101,7 +101,7 @@ func (d *admitter) admit(ctx context.Context, procedure string, header http.Head
 func (d *admitter) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (reply connect.AnyResponse, err error) {
 		route, err := d.admit(ctx, req.Spec().Procedure, req.Header(), func(ctx context.Context) (err error) {
-			if classIn(ctx) == needsStore {
+			if classIn(ctx) != catalogOnly {
 				streams := d.storeStreams.add(req.Peer().Addr, 1)
 				defer d.storeStreams.add(req.Peer().Addr, -1)
 				if streams > maxStoreStreams {

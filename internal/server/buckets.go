@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/beacon"
 )
 
 // AnswerProbe needs no shard. The node that gets it answers for its own buckets.
@@ -45,7 +46,9 @@ func convert[To, From int | uint32](numbers []From) []To {
 }
 
 // BucketPeers returns the nodes with which this one compares its buckets.
-func (r *Router) BucketPeers() store.Peers { return &bucketPeers{router: r} }
+func (r *Router) BucketPeers() store.Peers {
+	return &bucketPeers{router: r, slowAt: map[string]time.Time{}}
+}
 
 // viewLasts is how long the nodes' zones and silences are remembered, since a view of the whole cluster is too dear for each seal.
 const viewLasts = time.Second
@@ -53,11 +56,12 @@ const viewLasts = time.Second
 type bucketPeers struct {
 	router *Router
 
-	mu       sync.Mutex
-	zones    map[string]string
-	silent   []string
-	occupied map[string]bool
-	viewed   time.Time
+	mu      sync.Mutex
+	zones   map[string]string
+	silent  []string
+	leading map[string]bool
+	slowAt  map[string]time.Time
+	viewed  time.Time
 }
 
 func (p *bucketPeers) Self() string { return p.router.config.URL }
@@ -85,11 +89,20 @@ func (p *bucketPeers) IsSilent(url string) bool {
 	return slices.Contains(p.silent, url)
 }
 
-func (p *bucketPeers) IsOccupied(url string) bool {
+// slownessLasts is how long a node is a poor chair after it was last slow. Such a machine seems quick again once it leads nothing.
+const slownessLasts = 5 * time.Minute
+
+func (p *bucketPeers) Burden(url string) beacon.Burden {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.refresh()
-	return p.occupied[url]
+	switch {
+	case p.viewed.Sub(p.slowAt[url]) < slownessLasts:
+		return beacon.Slow
+	case p.leading[url]:
+		return beacon.Leads
+	}
+	return beacon.Free
 }
 
 // refresh reads the engine's view again, if that is due. The caller has locked mu.
@@ -100,12 +113,15 @@ func (p *bucketPeers) refresh() {
 	p.silent = p.router.engine.Silent()
 	if replicated, hasView := p.router.engine.(interface{ View() cluster.View }); hasView {
 		view := replicated.View()
-		p.zones, p.occupied = map[string]string{}, map[string]bool{}
+		p.zones, p.leading = map[string]string{}, map[string]bool{}
 		for url, node := range view.Nodes {
-			p.zones[url], p.occupied[url] = node.Zone, node.Speed.Slow
+			p.zones[url] = node.Zone
+			if node.Speed.Slow || node.Speed.OnProbation {
+				p.slowAt[url] = time.Now()
+			}
 		}
 		for _, url := range view.Leading() {
-			p.occupied[url] = true
+			p.leading[url] = true
 		}
 	}
 	p.viewed = time.Now()

@@ -41,6 +41,14 @@ func (l *Layers) sealSpacing() time.Duration {
 	return max(spacing, time.Duration(1+len(l.witnesses.peers.Others()))*sealSpacingPerNode)
 }
 
+// untilSealsArePaid returns how long the next batch must wait for the node's ration of questions.
+func (l *Layers) untilSealsArePaid() time.Duration {
+	if l.witnesses == nil {
+		return 0
+	}
+	return l.witnesses.chargeSeals(0, len(l.witnesses.peers.Others()))
+}
+
 func fitsBatch(layers []schema.Layer) bool {
 	objects := 0
 	for _, layer := range layers {

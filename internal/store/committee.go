@@ -25,7 +25,8 @@ const (
 
 // witnesses asks a node's peers what they find, and remembers which of them do not answer well.
 type witnesses struct {
-	further   ration
+	further, spare, sealing ration
+
 	rounds    *beacon.Rounds // as the chair
 	ownRounds *beacon.Rounds
 	chairs    beacon.Chairs
@@ -55,9 +56,12 @@ func newWitnesses(layers *Layers, peers Peers, doubt func()) *witnesses {
 
 // A committee is the plan for one poll of the witnesses.
 type committee struct {
+	size    int      // how many peers there are
 	unasked []string // all peers, in the order in which to ask them
 	first   int      // how many to ask at once
 	spares  int      // how many more to ask if those are late
+	// expectsTrouble says that any of the first may hang, so the spares are asked with them.
+	expectsTrouble bool
 	// It is enough if needed peers find something, unless they are all neighbours. A majority is always enough.
 	needed, majority int
 	// neighbours are the peers in this node's zone. It is empty if no peer is elsewhere.
@@ -71,7 +75,7 @@ type committee struct {
 func (w *witnesses) choose() committee {
 	urls := w.peers.Others()
 	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
-	c := committee{majority: (len(urls) + 1) / 2, delay: w.quickest(urls)}
+	c := committee{size: len(urls), majority: (len(urls) + 1) / 2, delay: w.quickest(urls)}
 	c.needed = min(c.majority, quorum)
 	again, well, troubled := w.sortByTrouble(urls)
 	if c.needed < c.majority {
@@ -92,11 +96,8 @@ func (w *witnesses) choose() committee {
 	}
 	c.unasked = slices.Concat(again, well, troubled)
 	c.first = len(again) + c.needed
-	if len(well) < c.needed { // any of the rest may hang
-		c.first += c.needed
-	} else {
-		c.spares = c.needed
-	}
+	c.spares = c.needed
+	c.expectsTrouble = len(well) < c.needed
 	return c
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/store/beacon"
 	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
@@ -63,8 +64,8 @@ type Peers interface {
 	Zones() (own string, others map[string]string)
 	// IsSilent reports whether one of them has not been heard from lately. A store that stalls does not cause that.
 	IsSilent(url string) bool
-	// IsOccupied reports whether a node, which may be this one, leads a shard or is known to be slow.
-	IsOccupied(url string) bool
+	// Burden says how unfit a node, which may be this one, is to be a chair.
+	Burden(url string) beacon.Burden
 	// AnswerProbe calls Layers.AnswerProbe on one of them.
 	AnswerProbe(ctx context.Context, url, name string) (ProbeAnswer, error)
 	// Witness calls Layers.Witness on one of them. It returns ErrBusy if that one is overloaded.

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/beacon"
 	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
@@ -27,6 +28,7 @@ type comparingCluster struct {
 	names          []string
 	zones          map[string]string // by name
 	questions      atomic.Int64      // to witnesses
+	layerQuestions atomic.Int64      // those of them that are about no beacon
 	repository     ids.Repository
 	original, twin *memoryBucket
 	running        sync.Map      // name → *comparingNode
@@ -89,12 +91,18 @@ func (n *comparingNode) setStopped(stopped bool) {
 	n.unheard.Store(stopped)
 }
 
-func (n *comparingNode) IsOccupied(name string) bool {
+func (n *comparingNode) Burden(name string) beacon.Burden {
 	peer, running := n.cluster.running.Load(name)
-	return running && peer.(*comparingNode).leads.Load()
+	if running && peer.(*comparingNode).leads.Load() {
+		return beacon.Leads
+	}
+	return beacon.Free
 }
 
 func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought) (bool, error) {
+	if len(sought.Buckets) == 0 {
+		n.cluster.layerQuestions.Add(1)
+	}
 	peer, err := n.reach(ctx, name)
 	if err != nil {
 		return false, err
@@ -107,6 +115,7 @@ func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought)
 }
 
 func (n *comparingNode) Chair(ctx context.Context, name string, keys []string) (Vouched, error) {
+	n.cluster.layerQuestions.Add(1)
 	peer, err := n.reach(ctx, name)
 	if err != nil {
 		return Vouched{}, err

@@ -113,6 +113,7 @@ func (f *fault) after(d time.Duration) error {
 func (l *Layers) guard(buckets []s3.Bucket) {
 	l.seals.Run = l.verifyBySeat
 	l.seals.Spacing = l.sealSpacing
+	l.seals.Wait = l.untilSealsArePaid
 	for i, bucket := range buckets {
 		g := &guard{Bucket: bucket, layers: l, index: i, budget: new(pace.Budget)}
 		if client, isS3 := g.client(); isS3 {

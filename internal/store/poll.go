@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 const (
@@ -45,11 +46,13 @@ type poll struct {
 	sought    Sought
 	// early says that this node has yet to find the objects itself. A denial then means nothing, because they may never have been uploaded.
 	early     atomic.Bool
+	succeeded atomic.Bool     // enough witnesses have agreed
 	looked    <-chan struct{} // nil unless this node is still looking
 	lateAfter atomic.Int64    // how long a witness may take without counting as troubled
 	listening context.Context
 	answers   chan testimony
 
+	isForSeals         bool // its questions are charged to the node's seals
 	hedged             bool // the committee's spare members have been asked
 	awaited, deniers   []string
 	asked, found, busy int
@@ -94,11 +97,7 @@ func (p *poll) countOn(chairs []string) {
 	}
 	p.unasked = slices.DeleteFunc(p.unasked, func(url string) bool { return slices.Contains(chairs, url) })
 	p.first--
-	if p.spares > 0 {
-		p.spares--
-	} else { // The spares are among the first.
-		p.first--
-	}
+	p.spares--
 	p.found++
 	p.foundElsewhere = !slices.ContainsFunc(chairs, func(url string) bool { return !p.isElsewhere(url) })
 }
@@ -117,6 +116,7 @@ func (p *poll) run(ctx context.Context) error {
 		return err
 	}
 	p.early.Store(false) // The caller would have ended the poll by now if an object were missing.
+	p.succeeded.Store(p.hasEnough())
 	deniers := append(p.deniers, p.witnesses.recentDeniers(p.awaited)...)
 	switch {
 	case p.hasEnough(), len(deniers)+p.busy+p.lateVoters(deniers) <= p.found:
@@ -160,6 +160,9 @@ func (p *poll) collect(ctx context.Context) error {
 		ticker.Stop()
 	}
 	p.ask(p.first)
+	if p.expectsTrouble {
+		p.askSpares(p.needed)
+	}
 	for !p.hasEnough() && len(p.awaited)+len(p.unasked) > 0 && waitedForAll <= p.witnesses.timeout() {
 		select {
 		case answer := <-p.answers:
@@ -178,6 +181,9 @@ func (p *poll) collect(ctx context.Context) error {
 		case <-ticker.C:
 			p.hedge()
 			waited += witnessLate
+			if len(p.unasked) > 0 && waited > max(lateAnswers, p.witnesses.timeout()) { // Its callers have gone, and it would use up the rations of later polls.
+				return ErrBusy
+			}
 			if waited >= p.delay { // A store that is always slow is no reason to ask everybody.
 				p.askFurther(len(p.unasked))
 			}
@@ -218,14 +224,25 @@ func (p *poll) count(answer testimony) {
 	}
 }
 
-// askFurther asks up to n peers in the place of some that are late or cannot look. Those beyond the committee are rationed.
+// askFurther asks up to n peers in the place of some that are late or cannot look. It may ask fewer, by the rations.
 func (p *poll) askFurther(n int) {
 	n = min(n, len(p.unasked))
-	members := min(n, max(p.first+p.spares-p.asked, 0))
-	if n > members && p.liveCanMakeCommittee() {
-		n = members + p.witnesses.further.take(n-members, time.Now())
+	if n <= 0 {
+		return
 	}
-	p.ask(n)
+	if !p.liveCanMakeCommittee() {
+		p.ask(n)
+		return
+	}
+	members := min(n, max(p.first+p.spares-p.asked, 0))
+	p.askSpares(members)
+	p.ask(p.witnesses.further.take(n-members, furtherEvery, time.Now()))
+}
+
+// askSpares asks up to n of the committee's spare members.
+func (p *poll) askSpares(n int) {
+	n = min(n, len(p.unasked), p.first+p.spares-p.asked)
+	p.ask(p.witnesses.spare.take(n, time.Duration(1+p.size)*spareEveryPerNode, time.Now()))
 }
 
 // liveCanMakeCommittee is false if, for example, the only other zone is down or has lost the store. Each poll must
@@ -239,7 +256,7 @@ func (p *poll) hedge() {
 	if !p.hedged {
 		p.hedged = true
 		p.witnesses.noteLate(p.awaited)
-		p.ask(min(p.spares, quorum*len(p.awaited)))
+		p.askSpares(quorum * len(p.awaited))
 	}
 }
 
@@ -252,6 +269,9 @@ func (p *poll) ask(n int) {
 	p.awaited = append(p.awaited, p.unasked[:n]...)
 	p.unasked = p.unasked[n:]
 	p.asked += n
+	if p.isForSeals {
+		p.witnesses.chargeSeals(n, p.size)
+	}
 }
 
 func (p *poll) question(url string) (answer testimony) {
@@ -264,8 +284,18 @@ func (p *poll) question(url string) (answer testimony) {
 		answer.found, answer.err = p.witnesses.peers.Witness(p.listening, url, p.sought)
 	}
 	blameless := answer.denies() || p.listening.Err() != nil
-	if !blameless || !p.early.Load() {
-		p.witnesses.note(answer, time.Since(began), time.Duration(p.lateAfter.Load()))
+	if blameless && p.early.Load() {
+		return answer
 	}
+	if answer.denies() && p.isDeleted() {
+		return answer
+	}
+	p.witnesses.note(answer, time.Since(began), time.Duration(p.lateAfter.Load()))
 	return answer
+}
+
+// isDeleted reports whether the poll has succeeded, and one of its objects has since left this node's buckets too.
+// A short-lived sandbox's layer can be reclaimed before a slow witness looks for it, and that denial shows no copy.
+func (p *poll) isDeleted() bool {
+	return p.succeeded.Load() && errors.Is(p.witnesses.layers.findAll(p.listening, p.sought), s3.ErrMissing)
 }

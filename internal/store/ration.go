@@ -1,30 +1,70 @@
 package store
 
 import (
+	"context"
 	"sync"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
-// When a store stalls, every committee is late at once. If each poll then asked all peers, sixty nodes would
-// send that store twenty times its usual requests (journal/run-at-scale.md).
+// When a store or the network stalls, every committee is late at once, and each further question makes that worse. So a node has
+// three rations of questions, none of which grows with the lateness (journal/run-at-scale.md, journal/thin-shards.md).
 const (
-	furtherAtOnce = 64
-	furtherEvery  = 50 * time.Millisecond
+	// A ration may be this many questions ahead.
+	rationBurst = 64
+	// furtherEvery is for the witnesses beyond a poll's committee. A poll that gets none goes on waiting,
+	// so it still asks every peer before it does without their votes.
+	furtherEvery = 50 * time.Millisecond
+	// spareEveryPerNode is for the members of a committee that are asked because others are late. A cluster asks 2,000 a second at most.
+	spareEveryPerNode = 500 * time.Microsecond
+	// sealEveryPerNode is for all the questions about a node's own seals. A cluster asks 10,000 a second at most,
+	// since a node's next batch waits until its earlier ones are paid for.
+	sealEveryPerNode = 100 * time.Microsecond
 )
 
-// A ration limits how many witnesses a node asks beyond its committees. Its zero value is full.
-// A poll that gets none goes on waiting, so it still asks every peer before it does without their votes.
+// A ration limits how often something is done. Its zero value is full.
 type ration struct {
 	mu     sync.Mutex
 	fullAt time.Time
 }
 
-// take returns how many of the wanted witnesses may be asked now.
-func (r *ration) take(wanted int, now time.Time) int {
+// take returns how many of the wanted questions may be asked now.
+func (r *ration) take(wanted int, every time.Duration, now time.Time) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	owed := max(r.fullAt.Sub(now), 0)
-	taken := max(min(wanted, furtherAtOnce-int(owed/furtherEvery)), 0)
-	r.fullAt = now.Add(owed + time.Duration(taken)*furtherEvery)
+	taken := max(min(wanted, rationBurst-int(owed/every)), 0)
+	r.fullAt = now.Add(owed + time.Duration(taken)*every)
 	return taken
+}
+
+// charge counts questions that are asked in any case. It returns how long further ones should wait.
+func (r *ration) charge(questions int, every time.Duration, now time.Time) (wait time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	owed := max(r.fullAt.Sub(now), 0) + time.Duration(questions)*every
+	r.fullAt = now.Add(owed)
+	return max(owed-rationBurst*every, 0)
+}
+
+// chargeSeals is ration.charge for the seals of a node that has so many peers.
+func (w *witnesses) chargeSeals(questions, peers int) (wait time.Duration) {
+	return w.sealing.charge(questions, time.Duration(1+peers)*sealEveryPerNode, time.Now())
+}
+
+// awaitSealRation comes before a check that is in no batch.
+func (w *witnesses) awaitSealRation(ctx context.Context) error {
+	const usualQuestions = quorum
+	peers := len(w.peers.Others())
+	for {
+		wait := w.chargeSeals(0, peers)
+		if wait == 0 {
+			w.chargeSeals(usualQuestions, peers) // Or all that wait would begin together.
+			return nil
+		}
+		if wait > witnessTimeout || !clock.Sleep(ctx, max(wait, witnessLate)) {
+			return ErrBusy
+		}
+	}
 }

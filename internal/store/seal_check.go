@@ -73,6 +73,17 @@ func (w *witnesses) confirmFound(ctx context.Context, keys []string, denial earl
 	return err
 }
 
+// confirmAlone is confirmFound for a seal that has left its batch.
+func (w *witnesses) confirmAlone(ctx context.Context, keys []string) error {
+	if w == nil {
+		return nil
+	}
+	if err := w.awaitSealRation(ctx); err != nil {
+		return err
+	}
+	return w.confirmFound(ctx, keys, "")
+}
+
 // confirmEarly is for objects that this node is still looking for, which saves a round trip to the store.
 // After an earlyDenial, or if this node does not find them all, the caller must use confirmFound.
 func (c *sealCheck) confirmEarly(ctx context.Context) (checksumsChecked bool, _ error) {
@@ -86,6 +97,7 @@ func (c *sealCheck) confirmEarly(ctx context.Context) (checksumsChecked bool, _ 
 func (c *sealCheck) run(ctx context.Context, prepare func(*poll)) (checksumsChecked bool, _ error) {
 	newPoll := func() *poll {
 		p := c.witnesses.newPoll(Sought{Keys: c.keys})
+		p.isForSeals = true
 		prepare(p)
 		return p
 	}
@@ -111,7 +123,7 @@ func (c *sealCheck) shares() (keysOf map[string][]string, exist bool) {
 	w := c.witnesses
 	nodes := append(w.peers.Others(), w.peers.Self())
 	size := len(nodes)
-	chairs := w.chairs.Choose(slices.DeleteFunc(nodes, w.isSilent), w.peers.IsOccupied, size, len(w.layers.guards))
+	chairs := w.chairs.Choose(slices.DeleteFunc(nodes, w.isSilent), w.peers.Burden, size, len(w.layers.guards))
 	keysOf = map[string][]string{}
 	for _, key := range c.keys {
 		chair := chairs[w.layers.bucketOfKey(key)]
@@ -135,6 +147,7 @@ func (c *sealCheck) runWithChairs(ctx context.Context, p *poll, shares map[strin
 		go func() { answers <- w.askChair(asking, chair, keys) }()
 	}
 	awaited := slices.Collect(maps.Keys(shares))
+	w.chargeSeals(len(shares), p.size)
 	p.countOn(awaited)
 	outcome = p.run(ctx)
 	if _, denied := errors.AsType[earlyDenial](outcome); denied {
@@ -155,7 +168,7 @@ func (c *sealCheck) runWithChairs(ctx context.Context, p *poll, shares map[strin
 	default:
 		w.chairs.PassOver(answer.url, troubleLasts)
 	}
-	return false, nil, false
+	return false, outcome, errors.Is(outcome, ErrBusy) // Another chair would need the same witnesses.
 }
 
 // runAlone has this node write the beacon itself, once it and its committee have found the objects.

@@ -47,7 +47,7 @@ func (l *Layers) confirmLayers(ctx context.Context, layers []schema.Layer, answe
 	}
 	var err error
 	for some := range slices.Chunk(keys, maxSought) {
-		err = l.witnesses.confirmFound(ctx, some, "")
+		err = l.witnesses.confirmAlone(ctx, some)
 		if err != nil {
 			break
 		}

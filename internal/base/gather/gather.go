@@ -30,6 +30,8 @@ type Batcher[T any] struct {
 	Every time.Duration
 	// Spacing takes the place of the usual spacing, unless it is nil.
 	Spacing func() time.Duration
+	// Wait returns for how much longer no batch may begin, not even one of a single item. It may be nil.
+	Wait func() time.Duration
 	// IsDear says that a batch costs the same whatever its size. The spacing then always holds, and MaxBatch does not.
 	IsDear bool
 	// InStep, if it returns true, has batches that follow each other begin at multiples of the spacing on the wall
@@ -82,6 +84,11 @@ func (b *Batcher[T]) beginAfterSpacing() {
 }
 
 func (b *Batcher[T]) begin() {
+	if b.Wait != nil {
+		for wait := b.Wait(); wait > 0; wait = b.Wait() {
+			time.Sleep(wait)
+		}
+	}
 	b.mu.Lock()
 	batches := [][]T{b.waiting}
 	if !b.IsDear {

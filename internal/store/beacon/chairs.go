@@ -19,35 +19,41 @@ const (
 	nodesPerChair = 15
 	// A chair lags if it takes lagFactor times as long as the quickest of the others, and at least leastLag more.
 	lagFactor, leastLag = 2, 50 * time.Millisecond
-	// It is late for lagRests once it has lagged in mostLags batches in a row. Only the chairs that have answered within paceLasts count.
+	// It is avoided for lagRests once it has lagged in mostLags batches in a row. Only the chairs that have answered within paceLasts count.
 	mostLags, lagRests, paceLasts = 12, time.Minute, time.Second
+)
+
+// A Burden is what keeps a node from being a good chair.
+type Burden int
+
+// A slow node comes after the leaders. In a cluster with a shard for each node, only the slow ones lead nothing.
+const (
+	Free Burden = iota
+	Leads
+	Slow
 )
 
 // Chairs chooses whom one node asks to vouch for its objects. Its zero value is ready to use.
 type Chairs struct {
 	mu sync.Mutex
 	// These say until when a node is not asked, and until when it is asked only if no other candidate is prompt.
-	passedOver, late map[string]time.Time
-	paces            map[string]*pace
+	// One that lags behind other chairs is the last resort.
+	passedOver, late, lagging map[string]time.Time
+	paces                     map[string]*pace
 }
 
 // Seats returns how many chairs a cluster has. A bucket belongs to the seat of its index, modulo that.
 func Seats(nodes, buckets int) int { return max(min(nodes/nodesPerChair, buckets), 1) }
 
 // Choose returns each bucket's chair, or "" if no candidate is fit. It sorts the URLs of the running nodes, which include this one.
-// The candidates are those with the highest URLs, but those with much else to do come last.
-func (c *Chairs) Choose(running []string, isOccupied func(url string) bool, nodes, buckets int) []string {
-	slices.Sort(running)
-	slices.Reverse(running)
-	var free, occupied []string
+// The candidates are those with the highest URLs, among those with the least burden.
+func (c *Chairs) Choose(running []string, burdenOf func(url string) Burden, nodes, buckets int) []string {
+	burdens := make(map[string]Burden, len(running))
 	for _, url := range running {
-		if isOccupied(url) {
-			occupied = append(occupied, url)
-		} else {
-			free = append(free, url)
-		}
+		burdens[url] = burdenOf(url)
 	}
-	ranked := append(free, occupied...)
+	ranked := running
+	slices.SortFunc(ranked, func(a, b string) int { return cmp.Or(cmp.Compare(burdens[a], burdens[b]), cmp.Compare(b, a)) })
 	seats := Seats(nodes, buckets)
 	ranked = ranked[:min(Candidates*seats, len(ranked))]
 	chairs := make([]string, buckets)
@@ -61,21 +67,24 @@ func (c *Chairs) Choose(running []string, isOccupied func(url string) bool, node
 	return chairs
 }
 
-// best returns the first prompt candidate for a seat, or else the first that is only late.
-func (c *Chairs) best(ranked []string, seat, seats int) (late string) {
+// best returns the first prompt candidate for a seat, or else the first that is only late, or else the first that lags.
+func (c *Chairs) best(ranked []string, seat, seats int) string {
+	var late, lagging string
 	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for rank := seat; rank < len(ranked); rank += seats {
 		switch url := ranked[rank]; {
 		case now.Before(c.passedOver[url]):
+		case now.Before(c.lagging[url]):
+			lagging = cmp.Or(lagging, url)
 		case now.Before(c.late[url]):
 			late = cmp.Or(late, url)
 		default:
 			return url
 		}
 	}
-	return late
+	return cmp.Or(late, lagging)
 }
 
 // PassOver has the next candidate take a chair's place for a while.
@@ -96,7 +105,7 @@ type pace struct {
 // Note is told how long a chair has taken to agree. A store or a network that is slow for everybody delays all chairs, and so replaces none.
 func (c *Chairs) Note(chair string, took time.Duration) {
 	if lags := c.countLags(chair, took, time.Now()); lags >= mostLags {
-		c.NoteLate(chair, lagRests)
+		c.mark(&c.lagging, chair, lagRests)
 	}
 }
 

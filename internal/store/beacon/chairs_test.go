@@ -21,7 +21,7 @@ func TestOnlyAChairThatKeepsLaggingBehindTheOthersIsReplaced(t *testing.T) {
 			chairs.Note("x", c.quickest(i))
 			chairs.Note("c", c.took(i))
 		}
-		if got := chairs.Choose([]string{"a", "b", "c"}, func(string) bool { return false }, 3, 1)[0]; got != c.want {
+		if got := chairs.Choose([]string{"a", "b", "c"}, func(string) Burden { return Free }, 3, 1)[0]; got != c.want {
 			t.Errorf("if %s, the chair is %s", name, got)
 		}
 	}

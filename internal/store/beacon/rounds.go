@@ -20,8 +20,8 @@ import (
 
 const (
 	// In a round, half of the nodes each send a HEAD to each bucket. A chair's rounds are spaced so that
-	// a bucket gets about 1,000 of those a second at most, and a node sends about 500.
-	spacingPerNode, spacingPerBucket = 500 * time.Microsecond, time.Millisecond
+	// a bucket gets about 1,000 of those a second at most, and a node sends about 250.
+	spacingPerNode, spacingPerBucket = 500 * time.Microsecond, 2 * time.Millisecond
 	// A seal must not wait for its round for longer than its call may last.
 	leastSpacing, mostSpacing = 10 * time.Millisecond, 4 * time.Second
 	// usualRounds is how many rounds are in progress, at the least spacing, on a store that does not stall.
