@@ -12,7 +12,7 @@ import (
 
 // The time is virtual. Of thirty nodes, one seals 500 layers a second, which is its share of the largest load.
 func TestNoTroubleMultipliesASealsQuestions(t *testing.T) {
-	const seconds, rate = 3, 500
+	const seconds, rate = 2, 500
 	for name, trouble := range map[string]func(*comparingNode){
 		"every message is late": func(n *comparingNode) { n.delay.Store(int64(50*time.Millisecond + rand.N(350*time.Millisecond))) },
 		"a peer has denied":     func(n *comparingNode) { n.witnesses.note(testimony{url: "c"}, 0, 0) },
@@ -31,7 +31,7 @@ func TestNoTroubleMultipliesASealsQuestions(t *testing.T) {
 			c.layerQuestions.Store(0)
 			var sealing sync.WaitGroup
 			var sealed atomic.Int64
-			for range seconds * rate {
+			for i := range seconds * rate {
 				layer := leader.upload(c.twin)
 				home := buckets[layer.ID.Bucket(len(buckets))]
 				home.with(func() { home.objects[leader.Key(layer.ID)] = []byte{0} })
@@ -40,6 +40,14 @@ func TestNoTroubleMultipliesASealsQuestions(t *testing.T) {
 						sealed.Add(1)
 					}
 				})
+				if i%rate == rate/2 && !leader.busy.Load() {
+					sealing.Go(func() {
+						began := time.Now()
+						if err := leader.witnesses.confirmAlone(t.Context(), []string{leader.Key(layer.ID)}); err != nil || time.Since(began) > 2*time.Second {
+							t.Errorf("if %s, a seal outside the batches takes %v, and gets %v", name, time.Since(began), err)
+						}
+					})
+				}
 				time.Sleep(time.Second / rate)
 			}
 			most := 2*rationBurst + int64(seconds*time.Second/(30*sealEveryPerNode))

@@ -53,18 +53,16 @@ func (w *witnesses) chargeSeals(questions, peers int) (wait time.Duration) {
 	return w.sealing.charge(questions, time.Duration(1+peers)*sealEveryPerNode, time.Now())
 }
 
-// awaitSealRation comes before a check that is in no batch.
+// awaitSealRation comes before a check that is in no batch. It takes its turn among the batches, or fails if too many wait.
 func (w *witnesses) awaitSealRation(ctx context.Context) error {
-	const usualQuestions = quorum
+	const longestWait = time.Second
 	peers := len(w.peers.Others())
-	for {
-		wait := w.chargeSeals(0, peers)
-		if wait == 0 {
-			w.chargeSeals(usualQuestions, peers) // Or all that wait would begin together.
-			return nil
-		}
-		if wait > witnessTimeout || !clock.Sleep(ctx, max(wait, witnessLate)) {
-			return ErrBusy
-		}
+	if w.chargeSeals(0, peers) > longestWait {
+		return ErrBusy
 	}
+	// The check is charged once more for what it asks. Without this, all that wait would begin together.
+	if wait := w.chargeSeals(quorum, peers); wait > 0 && !clock.Sleep(ctx, wait) {
+		return ErrBusy
+	}
+	return nil
 }

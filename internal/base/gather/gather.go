@@ -30,7 +30,7 @@ type Batcher[T any] struct {
 	Every time.Duration
 	// Spacing takes the place of the usual spacing, unless it is nil.
 	Spacing func() time.Duration
-	// Wait returns for how much longer no batch may begin, not even one of a single item. It may be nil.
+	// Wait returns for how much longer a batch that is due must wait, even if it has a single item. It may be nil.
 	Wait func() time.Duration
 	// IsDear says that a batch costs the same whatever its size. The spacing then always holds, and MaxBatch does not.
 	IsDear bool
@@ -85,9 +85,7 @@ func (b *Batcher[T]) beginAfterSpacing() {
 
 func (b *Batcher[T]) begin() {
 	if b.Wait != nil {
-		for wait := b.Wait(); wait > 0; wait = b.Wait() {
-			time.Sleep(wait)
-		}
+		time.Sleep(b.Wait())
 	}
 	b.mu.Lock()
 	batches := [][]T{b.waiting}
