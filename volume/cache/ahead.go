@@ -50,7 +50,7 @@ const maxReadingAhead = 32
 
 // readAhead starts to fetch what follows a read. The distance grows with what
 // its stream has read, so scattered reads fetch only what they need.
-func (c *Chain) readAhead(f *file, offset, length int64) {
+func (c *Chain) readAhead(f *file, offset, length int64, isDisk bool) {
 	limit := c.cache.options.ReadAhead
 	f.streams.Lock()
 	defer f.streams.Unlock()
@@ -94,6 +94,9 @@ func (c *Chain) readAhead(f *file, offset, length int64) {
 		var wants []want
 		for run := range layer.Runs(layer.SortChunks(slices.Collect(maps.Keys(chunks))), maxRun, 0) {
 			wants = append(wants, c.wantRun(run, Soon))
+		}
+		if !isDisk { // What pushes a VM's memory runs ahead too.
+			wants = c.outsideThrongs(c.cache.fetcher.ctx, wants)
 		}
 		c.cache.guess(c.cache.fetcher.ctx, wants)
 	}()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/layer"
@@ -91,7 +92,8 @@ type Source struct {
 	objects []object
 	// indexes is set once the chain is open.
 	indexes atomic.Pointer[layer.Chain]
-	company atomic.Pointer[company]
+	// crowdedAt is when it last had to fetch from a layer that a crowd of other hosts reads.
+	crowdedAt atomic.Pointer[time.Time]
 }
 
 func (c *Cache) newSource(hold layer.Source) *Source {

@@ -212,7 +212,9 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 		return nil, nil
 	}
 	readers := f.peers.Readers(ctx, w.object.source, w.object.place, w.priority != needed)
-	w.object.source.noteReaders(readers)
+	if readers >= crowd {
+		w.object.source.crowdedAt.Store(new(time.Now()))
+	}
 	if w.priority == relayed && readers >= throng && !f.lacksRoom() {
 		w.around = w.widened(window, w.object.size)
 	}

@@ -24,7 +24,7 @@ const (
 	requestWorth = requestSize
 	// A layer with a crowd of other readers is guessed at only on credit too. They have most of it a millisecond away, and each guess costs two hosts.
 	crowd = 2
-	// With a throng of them, only the host that asks the store guesses, and it does so for all. The others fetch ahead only of a disk's streams.
+	// With a throng of them, a host guesses at that layer only ahead of a disk's streams, and around what it relays. There one guess serves all.
 	throng = 8
 	// maxCredit bounds the credit, and the debt.
 	maxCredit = 4 << 20
@@ -155,14 +155,19 @@ const mostWidened = 32
 // guesses have gone unused. It waits for no request, and reports whether it has asked for all of the range.
 func (c *Chain) Guess(ctx context.Context, name string, r layer.Extent) (isWhole bool) {
 	f := c.files[name]
-	if f == nil || c.otherReaders() >= throng || !c.cache.fetcher.mayGuess() {
+	if f == nil || !c.cache.fetcher.mayGuess() {
 		return false
 	}
-	wants := c.plan(f, []layer.Extent{r}, Soon)
+	wants := c.outsideThrongs(ctx, c.plan(f, []layer.Extent{r}, Soon))
 	if !c.IsStrained() {
 		c.widen(wants)
 	}
 	return c.cache.guess(ctx, wants)
+}
+
+// outsideThrongs drops the wants for layers that a throng reads. A sandbox's own layers are still a round trip to the store away.
+func (c *Chain) outsideThrongs(ctx context.Context, wants []want) []want {
+	return slices.DeleteFunc(wants, func(w want) bool { return c.cache.options.Peers.Readers(ctx, c.Source, w.object.place, false) >= throng })
 }
 
 // widen makes some wants fetch whole units of aroundSize, up to mostWidened.
@@ -190,27 +195,8 @@ func (c *Chain) AwaitRoom(ctx context.Context) {
 // IsStrained reports whether the host's link, cores or cache are full, or the chain is being fetched in a
 // crowd, so that work on a guess would delay readers.
 func (c *Chain) IsStrained() bool {
-	return c.otherReaders() >= crowd || c.cache.fetcher.isStrained()
-}
-
-// A company is how many other hosts were reading a layer when this one had to fetch from it.
-type company struct {
-	readers int
-	at      time.Time
-}
-
-// otherReaders returns the largest company that the chain has lately had.
-func (s *Source) otherReaders() int {
-	if last := s.company.Load(); last != nil && time.Since(last.at) < longestTight {
-		return last.readers
-	}
-	return 0
-}
-
-func (s *Source) noteReaders(readers int) {
-	if readers >= crowd && min(readers, throng) >= min(s.otherReaders(), throng) {
-		s.company.Store(&company{readers, time.Now()})
-	}
+	crowdedAt := c.crowdedAt.Load()
+	return crowdedAt != nil && time.Since(*crowdedAt) < longestTight || c.cache.fetcher.isStrained()
 }
 
 // HasCrowd reports whether several other hosts read one of the chain's layers.

@@ -66,9 +66,7 @@ func (c *Chain) read(ctx context.Context, name string, b batch) error {
 	case offset < 0 || offset > f.image.Size-length:
 		err = io.ErrUnexpectedEOF
 	case length > 0:
-		if b.ring != nil || c.otherReaders() < throng { // what pushes memory runs ahead by itself
-			c.readAhead(f, offset, length)
-		}
+		c.readAhead(f, offset, length, b.ring != nil)
 		err = c.fill(ctx, f.image, b)
 	}
 	if err != nil {
