@@ -161,7 +161,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Crowds, herds and disks alone](crowds-and-herds.md)
 - [Storing a working set together](storing-working-sets-together.md)
 - [Guesses must pay for themselves](guesses-must-pay.md)
-- [Fetching from peers](fetching-from-peers.md), and [a rollout with them on 34 hosts](runs/rollout-with-peers.md)
+- [Fetching from peers](fetching-from-peers.md), [a rollout with them on 34 hosts](runs/rollout-with-peers.md), and [making its forks cheaper](cheaper-forks.md)
 - [Relatives share memory](relatives-share-memory.md)
 - [Where a cold resume spends its time](cold-resumes.md)
 - [Checkpointing a stock QEMU](qemu-checkpoints.md)

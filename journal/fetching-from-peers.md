@@ -71,4 +71,3 @@ A request ends at a page, and often within a chunk. To verify that chunk the rel
 - [It has run on 34 real hosts](runs/rollout-with-peers.md), and not yet on 125.
 - Trees of 2 and of 16 children were each run once, and the runs were too disturbed to compare. A relay passes on a request's bytes only when it has them all, which costs 3 ms a hop for a MiB.
 - Beyond 256 readers the later ones serve nobody, and the store sends one more copy for each 256.
-- The promise check has no peers yet.

@@ -98,4 +98,21 @@ Decoding rose while the bytes fell. A push ahead of a fault ended within a chunk
 - A slow host serves as much as a quick one.
 - The stand-in's learnt set has the kernel's neighbours, and at most 128 of the 162 MiB that all its forks read. A real VMM's is exact.
 
-125 hosts were not run, nor was a tenth of the real hosts killed. With ten hosts on one machine, the fork took 5.0 s, and 4.1 s with one cut off (one run each).
+## Where the fork's time goes, and losing a tenth of the hosts
+
+The questions were what a host waits for, half a second at a time, and whether the others lose under 2 s when four of 34 fall silent. These are two runs of 6206e58c, one after the other on 34 new hosts, with nodes and stores of four cores. All 529 GiB that were read were right.
+
+| | Half of the hosts, s | 90% | The last | The limit | Hosts' time: computing, waiting, stolen | The last host's stolen time |
+|---|--:|--:|--:|--:|--:|--:|
+| Fork, and read | 8.2 | 11.8 | **12.7** | 1.6 | 70%, 21%, 9% | 10% |
+| Move, and read | 7.1 | 8.4 | **11.8** | 1.5 | 72%, 21%, 7% | 39% |
+| Fork, with four agents frozen after 1 s; the other 30 | 7.1 | 8.9 | **10.2** | 1.4 | 69%, 24%, 7% | 36% |
+
+**The loss cost less than two runs differ.** The 30 set a peer aside 116 times, and the stores sent no more. The second run had hosts whose memory had been touched before, which is probably why it was quicker. The agents were stopped by a signal, so their kernels still accepted connections. On ten local hosts, a link that was cut had cost nothing either.
+
+- **The parent's own host, which fetches nothing, took 5.1 s,** with 9.6 s of its agent's CPU. The quickest of the others took 7.0 s and 11.6. So no way of fetching can bring the last host to 7 s on these machines.
+- **The last seven hosts were slower machines.** Six had 9 to 16 s of their cores stolen. The very last used 22.9 s of CPU for what the median did in 14.7, and its guests were slower too.
+- A host's cores were full from 0.5 s to 5 s. Then they waited for a quarter of the time, and more. That is probably when the guests had passed the end of the learnt set, and all sixteen waited for each of the same faults in turn.
+- A host fetched 330 MiB for a need of 196. Writing those into the page cache took a tenth of its agent's CPU, and pushing 515 MiB an eighth. That is 15 µs a page, most likely for memory that the virtual machine had never touched.
+
+[What was changed next](../cheaper-forks.md) follows from these.

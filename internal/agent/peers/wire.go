@@ -10,7 +10,7 @@ import (
 )
 
 // A host has one connection to each peer. It sends requests whenever it likes, and the answers come back in any order.
-// All numbers are big-endian. journal/fetching-from-peers.md says why this is not HTTP.
+// All numbers are big-endian. journal/cheaper-forks.md says why this is not HTTP.
 
 // A kind says what a request asks for.
 type kind uint8
