@@ -167,7 +167,9 @@ func (c *Chain) Guess(ctx context.Context, name string, r layer.Extent) (isWhole
 
 // outsideThrongs drops the wants for layers that a throng reads. A sandbox's own layers are still a round trip to the store away.
 func (c *Chain) outsideThrongs(ctx context.Context, wants []want) []want {
-	return slices.DeleteFunc(wants, func(w want) bool { return c.cache.options.Peers.Readers(ctx, c.Source, w.object.place, false) >= throng })
+	return slices.DeleteFunc(wants, func(w want) bool {
+		return c.cache.options.Peers.Readers(ctx, c.Source, w.object.place, false) >= throng
+	})
 }
 
 // widen makes some wants fetch whole units of aroundSize, up to mostWidened.
