@@ -14,10 +14,8 @@ async function attempt(move: number) {
 for (let step = 0; step < 3; step++) {
   const [winner, ...losers] = (await Promise.all([0, 1, 2, 3, 4, 5].map(attempt))).sort((a, b) => b.score - a.score);
   await winner.vm.suspend();
-  for (const { name, vm } of losers) {
-    await vm.close({ discard: true });
-    await cluster.sandboxes.delete(await cluster.sandboxes.get(name));
-  }
+  await Promise.all(losers.map(({ vm }) => vm.close({ discard: true })));
+  await cluster.sandboxes.deleteMany(await Promise.all(losers.map(({ name }) => cluster.sandboxes.get(name))));
   best = winner.name;
   console.log(best, winner.score);
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -30,6 +31,9 @@ func (a *localAgent) tellWaits() (stop func()) {
 		asking, cancel := context.WithTimeout(ctx, 2*time.Second)
 		defer cancel()
 		status, err := a.GetAgentStatus(asking, &api.GetAgentStatusRequest{})
+		if errors.Is(err, api.PermissionDenied) { // A tenant may not see the host's waits.
+			return []waits.Lasting{{For: "the agent", Waited: time.Since(began)}}
+		}
 		if err != nil && ctx.Err() == nil {
 			return []waits.Lasting{{For: "the agent", Waited: time.Since(began), Cause: err.Error()}}
 		}

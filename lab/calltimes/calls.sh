@@ -10,9 +10,7 @@ timed() {
 }
 
 run() {
-	local source
-	source=$(tidemark sandbox get rl/start --json | jq -r .id)
-	tidemark volume open "$vm" --grant "$(tidemark grant sign --host vm --new-sandbox "rl/$name.vm" --from "$source" --may-roll-back)"
+	tidemark volume open "$vm" --grant "$(tidemark grant sign --host vm --new-sandbox "rl/$name.vm" --from rl/start --may-roll-back)"
 	tidemark volume start "$vm" counter
 }
 

@@ -49,7 +49,7 @@ check_drain_of_vms() {
 	kubectl drain machine1 --pod-selector app.kubernetes.io/component=vms >/dev/null 2>&1
 	[ -z "$(on_agent tidemark agent drain --no-cordon)" ] # The hook has left nothing to save.
 	kubectl uncordon machine1 >/dev/null
-	start_counter --sandbox "$(as_scheduler sandbox get acme/counter --json | jq -r .id)" --namespace acme
+	start_counter --sandbox acme/counter
 	want_count 5 "a drain"
 	remotely suspend acme@counter >/dev/null
 }

@@ -33,6 +33,7 @@ for call in [
     lambda: host.create_volume("ci@x"),
     lambda: host.run("ml/python", "nonesuch", source=snapshot),
     lambda: host.run("ml/python", "nonesuch"),
+    lambda: host.run("ml/labelled-python", "nonesuch", source="ml/python", labels={"by": "python"}, host_labels=["score"]),
     lambda: volume.ask("x"),
     lambda: volume.stop(),
     lambda: volume.suspend(),
@@ -44,7 +45,7 @@ for call in [
         print("misconfigured")
     except TidemarkError as error:
         print(error.reason)
-print(len(host.list_volumes()))
+print(len(host.list_volumes()), len([*cluster.sandboxes.list("ml", labels={"by": "python"}, parent="ml/python")]))
 `
 	remoteInJavaScript = `
 import { Cluster, ConfigurationError } from "tidemark";
@@ -58,6 +59,7 @@ for (const call of [
   () => host.createVolume("ci@x"),
   () => host.run("ml/node", "nonesuch", { source: snapshot }),
   () => host.run("ml/node", "nonesuch"),
+  () => host.run("ml/labelled-node", "nonesuch", { source: "ml/node", labels: { by: "node" }, hostLabels: ["score"] }),
   () => volume.ask("x"),
   () => volume.stop(),
   () => volume.suspend(),
@@ -70,6 +72,7 @@ for (const call of [
   }
 }
 console.log((await host.listVolumes()).length);
+for await (const _ of cluster.sandboxes.list("ml", { labels: { by: "node" }, parent: "ml/node" })) console.log(1);
 `
 )
 
@@ -93,7 +96,7 @@ func TestTheSDKsCallARemoteAgent(t *testing.T) {
 		"TIDEMARK_CLUSTER=" + cluster.Path(), "TIDEMARK_API_KEY=" + asAdmin("api-key", "create", "scheduler", "--write", "ml", "--sign-grants"),
 		"TIDEMARK_AUTHORITY=" + filepath.Join(cluster.Authority(), certs.PublicFile), "PYTHONPATH=" + absolute(t, filepath.Join(root, "sdk/python/src")),
 	}
-	const want = "misconfigured misconfigured permission_denied invalid_argument invalid_argument invalid_argument ok ok 0"
+	const want = "misconfigured misconfigured permission_denied invalid_argument invalid_argument invalid_argument invalid_argument ok ok 0 1"
 	for language, output := range map[string]string{
 		"Python":     run(t, dir, env, python, "-B", "-c", remoteInPython, addresses[0], snapshot),
 		"TypeScript": run(t, install(t, "typescript").project, env, "node", "--input-type=module", "--eval", remoteInJavaScript, addresses[0], snapshot),
@@ -101,6 +104,13 @@ func TestTheSDKsCallARemoteAgent(t *testing.T) {
 		if strings.Join(strings.Fields(output), " ") != want {
 			t.Errorf("%s printed:\n%s", language, output)
 		}
+	}
+	asScheduler := func(args ...string) string {
+		return strings.TrimSpace(localtest.WithoutWaits([]byte(run(t, dir, env, append([]string{localtest.Binary(t)}, args...)...))))
+	}
+	for name, terms := range map[string][]string{"ml@python": {"--sandbox", "ml/python"}, "ml@fork": {"--new-sandbox", "ml/fork", "--from", "ml/node"}} {
+		grant := asScheduler(append([]string{"grant", "sign", "--host", hostName}, terms...)...)
+		asScheduler("volume", "open", name, "--grant", grant, "--agent", "https://"+hostName+"@"+addresses[0])
 	}
 }
 

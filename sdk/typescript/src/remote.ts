@@ -9,7 +9,7 @@ import { ConfigurationError } from "./errors.js";
 import { type GrantOptions, passFor } from "./grants.js";
 import type { CallOptions } from "./transport.js";
 
-export type RunOptions = CallOptions & Pick<GrantOptions, "source" | "ttlMs" | "takeOver" | "mayRollBack" | "labels" | "validForMs">;
+export type RunOptions = CallOptions & Pick<GrantOptions, "source" | "ttlMs" | "takeOver" | "mayRollBack" | "labels" | "hostLabels" | "validForMs">;
 
 export class RemoteEndpoint implements Endpoint {
   readonly host: string;
@@ -65,12 +65,20 @@ export class RemoteAgent extends Agent {
 
   /**
    * Signs a grant for the sandbox with a name like "acme/box", opens that as the volume "acme@box", and starts its VM.
-   * With `source`, which is a snapshot or a sandbox, it first creates the sandbox.
+   * With `source`, which is a snapshot or a sandbox, it first creates the sandbox, with `ttlMs` and `labels`.
+   * `hostLabels` names the labels that its checkpoints may have.
    * If the VM does not start, it closes the volume again. A sandbox that it has created stays.
    */
-  async run(sandbox: string, machine: string, { timeoutMs, signal, ...terms }: RunOptions = {}): Promise<Volume> {
+  async run(sandbox: string, machine: string, { timeoutMs, signal, labels = {}, ...terms }: RunOptions = {}): Promise<Volume> {
     if (!sandbox.includes("/") || terms.source === "") throw new TypeError(`give a sandbox's name, like "acme/box", and a source that is not empty`);
     const call = { timeoutMs, signal };
+    if (Object.keys(labels).length > 0) {
+      // A grant cannot label a sandbox.
+      if (!terms.source) throw new TypeError("only a new sandbox takes labels, so give its source");
+      const { sandboxes } = this.#cluster;
+      await sandboxes.create(sandbox, await sandboxes.sourceId(terms.source, call), { ttlMs: terms.ttlMs, labels, ...call });
+      terms.source = terms.ttlMs = undefined;
+    }
     const grant = await this.#cluster.signGrant({ ...terms, ...call, host: this.host, ...(terms.source ? { newSandbox: sandbox } : { sandbox }) });
     const volume = await this.openVolume(sandbox.replaceAll("/", "@"), { grant, ...call });
     try {

@@ -7,7 +7,7 @@ import http.client
 import socket
 import ssl
 import urllib.parse
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from datetime import timedelta
 from typing import TYPE_CHECKING
 
@@ -88,15 +88,22 @@ class RemoteAgent(Agent):
         take_over: int = 0,
         may_roll_back: bool = False,
         labels: Mapping[str, str] | None = None,
+        host_labels: Sequence[str] = (),
         valid_for: timedelta = timedelta(days=1),
     ) -> Volume:
         """Signs a grant for the sandbox with a name like "acme/box", opens that as the volume "acme@box", and starts its VM.
 
-        With `source`, which is a snapshot or a sandbox, it first creates the sandbox. The other arguments are as in `sign_grant`.
+        With `source`, which is a snapshot or a sandbox, it first creates the sandbox, with `ttl` and `labels`.
+        `host_labels` names the labels that its checkpoints may have. The other arguments are as in `sign_grant`.
         If the VM does not start, it closes the volume again. A sandbox that it has created stays.
         """
         if "/" not in sandbox or source == "":
             raise ValueError('give a sandbox\'s name, like "acme/box", and a source that is not empty')
+        if labels:  # A grant cannot label a sandbox.
+            if not source:
+                raise ValueError("only a new sandbox takes labels, so give its source")
+            self._cluster.sandboxes.create(sandbox, self._cluster.sandboxes.source_id(source), ttl=ttl, labels=labels)
+            source, ttl = None, None
         grant = self._cluster.sign_grant(
             self.host,
             sandbox=None if source else sandbox,
@@ -105,7 +112,7 @@ class RemoteAgent(Agent):
             ttl=ttl,
             take_over=take_over,
             may_roll_back=may_roll_back,
-            labels=labels,
+            host_labels=host_labels,
             valid_for=valid_for,
         )
         volume = self.open_volume(sandbox.replace("/", "@"), grant=grant)
