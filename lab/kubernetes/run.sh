@@ -125,6 +125,9 @@ check_placement() {
 	grep -q 'Warning: tidemark-agent' warnings.txt
 	if grep -E 'Warning: tidemark-([0-9]|issuer|mirror)' warnings.txt; then exit 1; fi
 	say "only the agents and the VMs' pods are privileged"
+	helm upgrade tidemark "$chart" --reuse-values --set secondSite=drill >helm.log 2>&1 || true
+	grep -q "would stop this release's nodes" helm.log
+	say "a drill cannot stop a site that serves"
 }
 
 on_node() { kubectl exec tidemark-0 -c node -- "$@"; }
@@ -190,7 +193,7 @@ check_running() {
 
 	local old
 	old=$(agent_pod)
-	helm upgrade tidemark "$chart" --reuse-values --set image=localhost/tidemark:2 >helm.log
+	helm upgrade tidemark "$chart" --reset-then-reuse-values --set image=localhost/tidemark:2 >helm.log
 	await "the agent is upgraded" has_one_agent_but "$old"
 	await "the nodes are upgraded" kubectl rollout status statefulset tidemark --watch --timeout 10s
 	want_vm_alive "an upgrade"

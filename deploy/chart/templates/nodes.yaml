@@ -2,6 +2,9 @@
 {{- if lt (int .Values.nodes.count) (int .Values.nodes.founders) }}
 {{- fail "nodes.count: use no fewer than nodes.founders" }}
 {{- end }}
+{{- if and (eq .Values.secondSite "drill") (dig "spec" "replicas" 0 (lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name)) }}
+{{- fail "secondSite=drill would stop this release's nodes; it is only for a new release in the mirror's region" }}
+{{- end }}
 apiVersion: v1
 kind: ServiceAccount
 metadata:
