@@ -10,6 +10,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"log/slog"
 	mathrand "math/rand/v2"
 	"net/http"
 	"os"
@@ -29,6 +30,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/mirror"
 	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/latency"
 	"github.com/tidemark/tidemark/lab/storetap"
@@ -42,6 +44,7 @@ var (
 	mirrorLayers = flag.Int("mirror-layers", 2_000_000, "how many layers a promoted catalog has")
 	mirrorShards = flag.Int("mirror-shards", 60, "how many shards the first site has")
 	mirrorRounds = flag.Int("mirror-rounds", 300, "for how many rounds a mirror runs before its promotion; a day has 17,280")
+	mirrorAgeing = flag.Duration("mirror-ageing", 20*time.Minute, "the most time that those rounds may take")
 )
 
 // A farLink delays each request by a round trip, and shares a bandwidth among those to the mirror.
@@ -258,6 +261,22 @@ func (m *mirrored) copyPlainly() (_ time.Duration, bytes int64) {
 	return time.Since(began), bytes
 }
 
+// A thinLoad gives each shard one write in each round. That makes the longest chains, since no shard takes a new base.
+type thinLoad struct {
+	mirror.Cluster
+	fill   func(shard, layers int) error
+	rounds atomic.Int64
+}
+
+func (l *thinLoad) NoteMirror(ctx context.Context, req *api.NoteMirrorRequest) (*api.NoteMirrorResponse, error) {
+	if req.Status != nil {
+		l.rounds.Add(1)
+	} else if err := l.fill(int(req.Shard), 1); err != nil {
+		return nil, err
+	}
+	return l.Cluster.NoteMirror(ctx, req)
+}
+
 // The layers are rows with no objects, which a promotion does not look for. Every second one has a snapshot.
 func TestMeasureAMirrorsPromotion(t *testing.T) {
 	const batch = 1000
@@ -272,8 +291,7 @@ func TestMeasureAMirrorsPromotion(t *testing.T) {
 	}}
 	t.Cleanup(tap.Close)
 	m := withMirror(w, local.Options{Nodes: 3, Front: tap.Front}, 0)
-	m.settings.Every = 100 * time.Millisecond
-	w.check(m.settings.Save(m.file))
+	m.settings.Every = time.Millisecond
 	began := time.Now()
 	var filling errgroup.Group
 	filling.SetLimit(4 * shards)
@@ -293,18 +311,21 @@ func TestMeasureAMirrorsPromotion(t *testing.T) {
 	kept := w.publish("", 1)
 	w.cli(0, "sandbox", "create", w.namespace()+"/box", kept.Id)
 	filled := time.Now()
-	m.startMirror()
+	cluster := &thinLoad{Cluster: w.sdk.Raw(), fill: fill}
+	mirroring, stop := context.WithCancel(w.ctx)
+	var process errgroup.Group
+	process.Go(func() error {
+		return (&mirror.Process{Config: m.settings, Cluster: cluster, Log: slog.New(slog.DiscardHandler)}).Run(mirroring)
+	})
 	for m.mirrorStatus().WholeUnixMs == 0 {
 		time.Sleep(100 * time.Millisecond)
 	}
 	t.Logf("filling took %.0f s, and the mirror's first copy of the rows %.0f s", filled.Sub(began).Seconds(), time.Since(filled).Seconds())
-	for range *mirrorRounds { // A thin load gives the longest chains, since no shard takes a new base.
-		for shard := range shards {
-			filling.Go(func() error { return fill(shard, 1) })
-		}
-		w.check(filling.Wait())
-		m.awaitWhole()
+	for cluster.rounds.Load() < int64(*mirrorRounds) && time.Since(filled) < *mirrorAgeing {
+		time.Sleep(100 * time.Millisecond)
 	}
+	stop()
+	w.check(process.Wait())
 	m.destroyFirstSite()
 
 	delay.Store(int64(20 * time.Millisecond))
@@ -316,7 +337,7 @@ func TestMeasureAMirrorsPromotion(t *testing.T) {
 	w.check(cmp.Or(readAll(second.ctx, hold), hold.Release(second.ctx)))
 	steps := slices.DeleteFunc(m.promotion, func(line string) bool { return strings.Contains(line, "shard ") })
 	t.Logf("%s\n%d layers and %d rounds: a sandbox is open and read %.1f s after the command, and %d requests",
-		strings.Join(steps, "\n"), *mirrorLayers, *mirrorRounds, time.Since(began).Seconds(), requests.Load())
+		strings.Join(steps, "\n"), *mirrorLayers, cluster.rounds.Load(), time.Since(began).Seconds(), requests.Load())
 }
 
 // The mirror and its store get a quarter of the cores, and its store is in memory. So only its requests can slow the first site.

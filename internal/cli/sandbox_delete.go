@@ -67,7 +67,7 @@ func (p *printer) printNoSandbox(t target) error {
 
 // deleteSandboxes reads some sandboxes side by side, and deletes in one call those that it may.
 func (r *remote) deleteSandboxes(ctx context.Context, args []string, read func(target) (*api.Sandbox, error), how client.SandboxDeletion) error {
-	const readsAtOnce = 32
+	const readsAtOnce = 256
 	boxes, failures := make([]*api.Sandbox, len(args)), make([]error, len(args))
 	var reading errgroup.Group
 	reading.SetLimit(readsAtOnce)

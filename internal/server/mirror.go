@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
@@ -23,10 +25,12 @@ const (
 	maxMirrorText  = 2048
 )
 
-var (
-	mirrorName  = regexp.MustCompile(`^[^\x00-\x1f]{1,1000}$`)
-	mirrorChain = regexp.MustCompile(`^[0-9A-Za-z-]{1,64}$`)
-)
+var mirrorChain = regexp.MustCompile(`^[0-9A-Za-z-]{1,64}$`)
+
+// isMirrorName is no regular expression, because one that counts to 1,000 adds milliseconds to the start of every command.
+func isMirrorName(name string) bool {
+	return name != "" && utf8.RuneCountInString(name) <= 1000 && !strings.ContainsFunc(name, func(r rune) bool { return r < ' ' })
+}
 
 func (c calls) NoteMirror(ctx context.Context, req *api.NoteMirrorRequest) (*api.NoteMirrorResponse, error) {
 	return via((*Local).noteMirror, (*peer).NoteMirror).on(ctx, c, req.Shard, req)
@@ -42,7 +46,7 @@ func (c calls) ReadMirrorPage(ctx context.Context, req *api.ReadMirrorPageReques
 
 func (l *Local) noteMirror(ctx context.Context, req *api.NoteMirrorRequest) (*api.NoteMirrorResponse, error) {
 	status := req.Status
-	if status != nil && (!mirrorName.MatchString(status.Name) || len(status.Problem) > maxMirrorText) {
+	if status != nil && (!isMirrorName(status.Name) || len(status.Problem) > maxMirrorText) {
 		return nil, api.Errorf(api.InvalidArgument, "status: give a name of one line, and a problem of up to %d bytes", maxMirrorText)
 	}
 	return ownership.Answer(ctx, l.Arbiter, l.Owner, arbiter.Background, func(tx *catalog.Tx) (*api.NoteMirrorResponse, error) {
@@ -102,7 +106,7 @@ func (l *Local) findMirrorBase(ctx context.Context, req *api.FindMirrorBaseReque
 }
 
 func (l *Local) readMirrorPage(ctx context.Context, req *api.ReadMirrorPageRequest) (*api.MirrorPage, error) {
-	if !mirrorChain.MatchString(req.Chain) || !mirrorName.MatchString(req.Mirror) {
+	if !mirrorChain.MatchString(req.Chain) || !isMirrorName(req.Mirror) {
 		return nil, api.Errorf(api.InvalidArgument, "give a chain of letters and digits, and the mirror's name")
 	}
 	log, err := l.shippedLog(ctx)

@@ -87,9 +87,12 @@ start_guest() {
 	make_disk
 	make_initrd
 	ip route add local 198.18.9.15 dev lo src 127.0.0.1 # QEMU takes the API server's calls to the kubelet there.
-	# Under emulation the kernel sometimes panics as it boots, and it then tries again.
-	qemu-system-x86_64 -accel tcg -cpu max -smp 3 -m 3072 -nodefaults -display none -serial file:guest.log \
-		-kernel "$debs"/boot/vmlinuz-* -initrd initrd.cpio -append 'console=ttyS0 quiet mitigations=off no_timer_check panic=1' \
-		-drive file=disk.img,format=raw,if=virtio,cache=unsafe \
-		-nic "user,model=virtio-net-pci,net=198.18.9.0/24,host=$gateway,ipv6=off,hostfwd=tcp:198.18.9.15:10250-198.18.9.15:10250" >qemu.log 2>&1 &
+	# QEMU 7.2 sometimes runs stale code when the kernel patches itself, as it does while the guest starts. It then starts afresh.
+	for _ in 1 2 3; do
+		qemu-system-x86_64 -accel tcg -cpu max -smp 3 -m 3072 -nodefaults -display none -serial file:guest.log -no-reboot \
+			-kernel "$debs"/boot/vmlinuz-* -initrd initrd.cpio -append 'console=ttyS0 quiet mitigations=off no_timer_check panic=-1' \
+			-drive file=disk.img,format=raw,if=virtio,cache=unsafe,snapshot=on \
+			-nic "user,model=virtio-net-pci,net=198.18.9.0/24,host=$gateway,ipv6=off,hostfwd=tcp:198.18.9.15:10250-198.18.9.15:10250"
+		echo "the guest has ended"
+	done >qemu.log 2>&1 &
 }
