@@ -258,6 +258,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Documents that a newcomer can use](documents.md)
 - [The first ten minutes](first-ten-minutes.md)
 - [Kubernetes](kubernetes.md)
+- [Following the guides to the mirror, Kubernetes and fleets](following-the-guides.md)
 
 ## Older names
 

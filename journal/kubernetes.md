@@ -74,6 +74,25 @@ An agent that stops with no volumes returns its ticket, lists its holds, and if 
 | The agent fences itself | A fence that came late, or beside the next agent's start, could end that one's holds. Each upgrade of an empty host would also use up a holder. |
 | **The agent asks not to be watched** | Chosen. It ends no hold, so no mistake in it can lose anything. |
 
+## VMs that the agent starts
+
+An agent's children end with its container, and its image has neither a shell nor a VMM.
+
+| Option | |
+|---|---|
+| Move each VMM into the host's cgroups and mounts | The host would need the VMM installed, and Kubernetes would not see the VMs' memory or evict them. |
+| A pod for each VM | The agent would need the right to make privileged pods, and a start would take seconds. |
+| Enter another pod's namespaces and cgroup | Each start would depend on how the runtime lays its cgroups out. |
+| **A launcher in one pod on each host** | Chosen. The agent sends it a command, and that connection is the VMM's gate. So still no VMM runs that no record names, and the launcher keeps no state. |
+
+Those pods are a StatefulSet, because `kubectl drain` leaves a DaemonSet's, and would then save nothing. The price is that their number is set by hand.
+The launcher refuses an agent in another PID namespace, which would otherwise record, and later kill, some other process.
+
+## The mirror
+
+The nodes' URLs work only inside their cluster, so the mirror's processes run at the first site, under an account of their own. That site therefore has a key to the mirror's bucket, though its nodes do not.
+The second site is a release with no nodes, whose jobs have a node's settings. The chart refuses that mode for a release that has nodes, since a wrong context would stop the first site.
+
 ## Not built
 
 - An empty machine that loses its power is still reported as silent. It has a ticket, which only its own answer or a fence can end.

@@ -69,13 +69,49 @@ Its shortest trace for a late DELETE after a salvage has fifteen steps, which no
 
 The load was 2,000 sandboxes on three nodes, with uneven turns, layers of 4 to 256 KiB and a store 20 ms away. Each phase took 20 s, so the lag's p99 rests on four rounds.
 
-**The p99 is about 9 ms, or 6%, higher with the mirror,** and two of its three runs lie above all six without. Whether that is the leaders' pages, the burst of 256 reads at each round's start, or only the mirror's store on the same disk was not measured.
-Spreading a small round's reads over its period would cost a few seconds of lag, and is the first thing to try.
+**The p99 is about 9 ms, or 6%, higher with the mirror,** and two of its three runs lie above all six without. 
+So a later test gave the mirror and its store eight cores of their own, with that store in memory, and took turns of 10 s. It had 60 shards, and the same load.
+
+| The p99, in ms | None | A mirror | None | A mirror | None | Processor time lost to other machines |
+|---|--:|--:|--:|--:|--:|--:|
+| First run | 222 | 214 | 220 | **291** | 210 | 11 s |
+| Second run | 208 | 213 | 205 | 211 | 239 | 0.6 s |
+| Third run | 582 | 1,204 | 379 | 239 | 3,195 | 596 s |
+
+Three of the first four turns with a mirror lie among those without. In the fourth the median rose too, by 15 ms, in the run that lost some time. So the 6% did not show again, but these runs could not show a cost below about 3%. The reads of a round are still not spread.
 
 The first copy's time includes the process's start, its probes of the store and a second round, which do not grow with the data.
 
 The 20 million layers were rows with no objects, with 10 million snapshots, on four shards. Loading them took 29 s, writing the new logs 10 s, and the recovery on three nodes 12 s. So a salvage need not mend shard by shard.
-That mirror had only bases. One that has run for a day also has up to 17,000 pages for each shard, which was not timed.
+That mirror had only bases.
+
+### A promotion after a day
+
+A day has 17,280 rounds. Under a thin load no shard takes a new base, so 60 shards have a million pages. Amazon gives a prefix 5,500 reads a second, which makes three minutes at best.
+
+| Option | |
+|---|---|
+| Ask for a new base every few hours | A large shard's base has gigabytes. |
+| One object for all shards' pages of a round | It would also spare writes. But each shard's load would then read every object, or all shards would have to load in step. |
+| **A shortcut: one more page for the last 64** | Chosen. Writes are blind, so pages may overlap, and the leader needs nothing new. It reads its log twice. |
+
+The steps that only wait for the store also take 16 shards at once, where they took four. These runs had 60 shards, 120,000 layers, 200 rounds and a store 20 ms away. Each is one run on a busy machine, and the two changes were not timed apart.
+
+| Seconds | Reading the catalog | Ending the old cluster | Writing the logs | Until a sandbox is read | Requests |
+|---|--:|--:|--:|--:|--:|
+| Before | 21.5 | 21.4 | 13.1 | 75.0 | 32,534 |
+| After | 5.1 | 7.3 | 3.4 | 27.9 | 10,897 |
+
+## Damage in the mirror's own store
+
+| Option | |
+|---|---|
+| The drill copies what it misses | It has the exact list. But it would need a key to the first site, and somebody would have to run it. |
+| Begin a new chain now and then | That stops the whole time, and waits 20 minutes (M6). |
+| **Compare each later base with a listing** | Chosen. It costs about one request for 1,000 layers, and at least 32 for each part of a base. |
+
+A base also names layers that were condemned since, and perhaps never copied. So a repair that the first site cannot give is dropped, where any other layer would stop the time. The first site reports its own losses.
+The models do not have repairs or shortcuts.
 
 ## The test
 
@@ -84,7 +120,6 @@ Each snapshot that is owed must restore with the checksums that its client compu
 
 ## Not built
 
-- A layer that the mirror's own store loses is found only by a drill, and is put back by hand. Each new base could be compared with a listing.
+- Nothing repairs the record or a plan, or a layer that has the right size and other bytes.
 - A round ends before the next is planned, so one very large layer holds up the copying of later ones, and the link is idle for about a second between rounds.
 - Both sites keep one repository ID, so a machine that calls both has one journal of its commands' holds. A killed command's hold could then be left at the other site.
-- The chart does not run the mirror.

@@ -24,7 +24,15 @@ So the name decides: `NAMESPACE@NAME`. The rules need no state, and are one func
 
 One call reached further than its name. A close looks for a damaged volume by its ID alone, and now skips that for a remote caller.
 
+## Each tenant's share
+
+One tenant could open volumes without end, take all of a machine's `max_vms`, or fill the agent's connections with questions that never end.
+The limits go by the same names as the rules: those that are open, and those that calls under way may add. So a repeat needs no room, calls at once cannot pass together, and a restart has nothing to recover.
+A quota in the catalog was the other option. It would hold across hosts, but would put a commit before each start of a VM, and a host's memory is what runs out.
+
+The defaults, 1,000 volumes and 100 VMs, leave a host with one tenant as it was. So they do not keep a tenant from filling a host that is shared, and its operator must lower them.
+
 ## What is left
 
-- No quota limits a tenant's volumes or VMs on a host.
+- A key can still keep idle connections open, as can anybody who reaches the port.
 - A remote caller cannot read or write a volume's files, but through its guest.

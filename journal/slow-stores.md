@@ -106,6 +106,9 @@ Six sandboxes of one agent took checkpoints for 40 s, on three nodes. Each cell 
 
 So a checkpoint takes two requests while the lease holds, and five beyond that. A lease that followed the store would bring 3 s to two requests as well, at the risk that is named above.
 
+A later run gave 16.0 s for 18 checkpoints, on a busier machine. Its trace shows the five: the add, the upload, the publish, and the agent's two reads, each of which waits for an increment.
+The reads cannot go side by side, since the second shows that the first one's proof is from a history that has the snapshot. If the publish's answer had that proof, a checkpoint would take three requests. That is not built.
+
 A claimer now reads a head's increments too, so its time limit follows the store, and its wait for an objection reads the head alone. With every node killed, the cluster served again after 141 s at 3 s a request. That was not measured before.
 
 ## Versions

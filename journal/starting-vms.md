@@ -66,5 +66,6 @@ Go was not timed. It lists the host's volumes first, unless its caller gives an 
 
 ## What is left
 
-- A load can still open any file for reading, and a tap, before the agent refuses it. The jailer cannot be listed yet.
-- The VMs are in the agent's cgroup, so they end with its container.
+- A load can still open any file for reading, and a tap, before the agent refuses it.
+- The jailer needed no change of the agent. `deploy/jail.sh` binds the volume at its own path in the jail, and links the socket to where the agent expects it. Under Firecracker 1.16.2 with a seccomp filter, the counter was started, forked, rolled back after a kill of the server, suspended and resumed that way. No Linux guest was.
+- In a container, the VMs need [a launcher](kubernetes.md#vms-that-the-agent-starts).
