@@ -17,8 +17,8 @@ def attempt(move: int) -> tuple[int, str, Volume]:
 for _ in range(3):
     (score, winner, vm), *losers = sorted(ThreadPoolExecutor(6).map(attempt, range(6)), reverse=True)
     vm.suspend()
-    for _, _, vm in losers:
-        vm.close(discard=True)
+    for loser in losers:
+        loser[2].close(discard=True)
     cluster.sandboxes.delete_many([cluster.sandboxes.get(name) for _, name, _ in losers])
     best = winner
     print(best, score)
