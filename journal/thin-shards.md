@@ -27,7 +27,7 @@ The nodes' histograms of `Witness` show it. One look at a few objects took 25 to
 |---|---|
 | Each chair's layers are a batch of their own. | A layer waits for one chair and its five buckets, and not for four and twenty. A slow chair delays a third of the checkpoints, and not all. It costs three more calls to a witness for each batch. |
 | Several chairs begin their rounds in step, by the wall clock. | A seal of two chairs waits half a spacing for them, and not two thirds. Clocks that differ only lose that gain. |
-| Rounds are spaced 1 ms for each bucket, and not 2. | 5 ms with twenty buckets and 15 with thirty, for a third more beacons or twice as many. |
+| Rounds are spaced 1 ms for each bucket, and not 2. | 5 ms with twenty buckets and 15 with thirty, for a third more beacons or twice as many. **That was undone,** since packets turned out to be the limit. |
 | A poll that several callers share asks a third more voters than it needs. | Twelve nodes waited for the last of six voters, and now for the sixth of eight. |
 | A chair is replaced once its average has been twice another's, and 50 ms more, for twelve batches in a row. | It had stayed until it was four times slower than its committee, and 500 ms. A store that is slow for all replaces none. |
 
@@ -38,6 +38,37 @@ None of these changes what a seal needs (I15).
 | The leaders' batches in step with the chairs' rounds | About 7 ms, but all of a cluster's HEADs would leave in the same millisecond, and a call that misses its round loses 30 ms. |
 | A claim joins a round that began after its publish arrived, while it waited for its batch | About 20 ms. The chair must then look for its beacon again after each claim's objects, which needs a model. |
 | Fewer HEADs in a quiet cluster | I15 needs a majority to look for something after each upload. A seal that comes alone therefore costs half as many requests as there are nodes, whatever they look for. Six for a checkpoint on fifteen nodes is possible only where seals share a round. |
+
+## The collapse at 80,000 a second
+
+With those changes, sixty nodes with sixty shards and 28 buckets [collapsed](runs/results/sixty-31d0ab37.md). Their cores were half idle, and packets were the limit, to which those changes had added.
+A publish took 0.5 to 1.2 s from the first second. Then `Witness` went from 17,000 calls a second to 250,000, and HEADs of layers from 100,000 to 470,000. These causes come from its samples, its profiles and the code. No run has yet shown that they are all.
+
+| Evidence | Cause | Now |
+|---|---|---|
+| The five long-serving chairs each lost 2 to 3 cores to their hosts, as did about a fifth of all nodes. | Nodes that lead nothing came first. With a shard for each node, those are probably the machines that had shed theirs for being slow. A chair that lagged also stayed if the other candidates were late. | A node that has been slow within five minutes comes after the leaders. A chair that lags comes after one that is late. |
+| HEADs of layers began to rise before the calls did. | Once all peers had been late, every poll asked its spares at once, which is five HEADs for a layer in place of three. | Spares have a ration, of 2,000 a second for the cluster. |
+| Comparisons of the buckets, which follow a denial, came with the later jumps. | One denial has a node ask thirty witnesses about every batch for 15 s. A witness that is seconds late can deny a layer that has been reclaimed meanwhile. A test shows that this could happen; the run recorded no denial's key. | A denial after a poll's success does not count if the node itself no longer finds the objects either. |
+| In ten seconds, 1.2 million calls to witnesses were refused as `overloaded`. | They shared their limit with the publishes that were waiting for them. | They have their own. |
+| Polls that only waited took 2.6% of the CPU. | A poll had to ask every peer before it could end, and a node's polls shared twenty such questions a second. So the backlog could only grow. | A poll that has not asked everybody after 10 s fails. |
+| | Nothing bounded the sum. A seal that had left its batch also had questions of its own. | All the questions about a node's seals are charged to one ration, of 10,000 a second for the cluster. The next batch waits until they are paid for, so trouble makes batches larger and not more. |
+
+At sixty nodes that ration is what spaces a busy node's batches, by 48 ms in place of 30. So it costs a checkpoint about 9 ms there, and nothing up to thirty nodes.
+
+`TestNoTroubleMultipliesASealsQuestions` has one of thirty nodes seal 500 layers a second, in virtual time. These are its questions in three seconds.
+
+| Trouble | Before | After |
+|---|--:|--:|
+| Each peer is 50 to 400 ms late | 927 | 903 |
+| A peer has denied something | About 6,400, by counting | 1,095 |
+| Every peer is busy | Not run | 1,347, and all seals have failed 10 s later |
+
+**So plain lateness did not reproduce the collapse,** at that size. The test guards the bound.
+
+**What is left.** After a true denial a node still has a majority look for each of its layers, as I15 demands, so the bound is on calls and not on those HEADs. Leaders that disagree about a seat can still keep all three of its candidates writing beacons.
+A node whose connections lead to two buckets may now ignore a late denial, if its own second look goes to the original. It then finds out only from a later witness, or from the next comparison.
+
+My first ration had a seal outside the batches wait until nothing was owed. A busy node's batches always owe something, so no large layer would have been sealed. Such a seal now takes its turn among them.
 
 ## Relays
 
