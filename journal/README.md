@@ -126,6 +126,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Sixty thin shards, and twenty buckets](thin-shards.md)
 - [Lending a hot snapshot](hot-snapshots.md)
 - [What a hold waits for, and several commits in flight](commits-in-flight.md)
+- [Relayed frames wait for each other while grants are late](gathering-relays.md)
 - [Moving a leader only when that pays](moving-leaders.md)
 - [Clients that have only the .proto](stock-clients.md)
 

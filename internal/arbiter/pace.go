@@ -12,7 +12,7 @@ import (
 const shortestBeat, longestBeat = batch.ShortestBeat, batch.LongestBeat
 
 // A pacer lengthens the node's beat while cores are short, and commits are slower than the quickest recent one.
-// A network's jitter slows them too, but fewer commits would not help against that (journal/commits-in-flight.md).
+// A network's jitter slows them too, so with cores to spare the beat only follows half a commit's time (journal/commits-in-flight.md).
 type pacer struct{ quickest, average time.Duration }
 
 func (p *pacer) note(commit time.Duration) {
@@ -29,7 +29,11 @@ func (p *pacer) note(commit time.Duration) {
 // pause returns the time until the next beat.
 func (p *pacer) pause(now time.Time, hasSpareCores bool) time.Duration {
 	beat := max(shortestBeat, batch.NodeTempo.Beat(now))
-	for !hasSpareCores && beat < longestBeat && p.average-p.quickest > beat {
+	needed := p.average - p.quickest
+	if hasSpareCores { // More than two commits in flight would cost packets, and save little of so long a wait.
+		needed = p.average / 2
+	}
+	for beat < longestBeat && needed > beat {
 		beat *= 2
 	}
 	return batch.UntilNext(beat, now)

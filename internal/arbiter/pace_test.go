@@ -11,12 +11,13 @@ func TestTheBeatLengthensOnlyWhileCommitsHaveSlowed(t *testing.T) {
 		what       string
 		commits    int
 		each, beat time.Duration
+		spareBeat  time.Duration // with cores to spare
 	}{
-		{"distant replicas", 100, 5 * time.Millisecond, shortestBeat},
-		{"one stall", 1, time.Minute, shortestBeat},
-		{"a mild shortage", 100, 8 * time.Millisecond, 2 * shortestBeat},
-		{"an overload", 100, time.Second, longestBeat},
-		{"its end", 100, 5 * time.Millisecond, shortestBeat},
+		{"distant replicas", 100, 5 * time.Millisecond, shortestBeat, 2 * shortestBeat},
+		{"one stall", 1, time.Minute, shortestBeat, 2 * shortestBeat},
+		{"a mild shortage", 100, 8 * time.Millisecond, 2 * shortestBeat, 2 * shortestBeat},
+		{"an overload", 100, time.Second, longestBeat, longestBeat},
+		{"its end", 100, 5 * time.Millisecond, shortestBeat, 2 * shortestBeat},
 	} {
 		for range step.commits {
 			p.note(step.each)
@@ -26,7 +27,7 @@ func TestTheBeatLengthensOnlyWhileCommitsHaveSlowed(t *testing.T) {
 		if pause := p.pause(now, false); pause != step.beat-late {
 			t.Errorf("after %s the pause is %v", step.what, pause)
 		}
-		if pause := p.pause(now, true); pause != shortestBeat-late {
+		if pause := p.pause(now, true); pause != step.spareBeat-late {
 			t.Errorf("after %s the pause is %v, with cores to spare", step.what, pause)
 		}
 	}

@@ -110,6 +110,7 @@ func (c *Call) Answer(ctx context.Context, b *batch.Batch, route string, reply p
 		c.Repeat()
 		return
 	}
+	nodeLateness.note(c.kind, time.Since(c.Began()))
 	if mustFlush := s.conclude(&c.job, route, reply, err); mustFlush {
 		b.AtEnd(s)
 	}

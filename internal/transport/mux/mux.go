@@ -115,8 +115,9 @@ type framedConn struct {
 	mu       sync.Mutex
 	unsent   *[]byte // a buffer from the pool batches, or nil
 	riders   []byte  // frames that leave with the next one
-	flushing bool    // some goroutine will write what is unsent
-	err      error   // why it ended
+	gathered gathered
+	flushing bool  // some goroutine will write what is unsent
+	err      error // why it ended
 }
 
 func newFramedConn(conn io.ReadWriteCloser, reader io.Reader) *framedConn {
@@ -170,11 +171,19 @@ func (l *framedConn) queue(call uint32, kind byte, prefix []byte, m proto.Messag
 	if err != nil {
 		return false, err
 	}
+	*buffer = frame
+	return l.queueFrames(buffer), nil
+}
 
+// queueFrames takes over a buffer from batches, which may be empty. The frames that have waited leave with those in it.
+func (l *framedConn) queueFrames(buffer *[]byte) (mustFlush bool) {
 	l.mu.Lock()
-	if l.err != nil {
+	frame := slices.Insert(*buffer, 0, l.gathered.frames...)
+	l.gathered.frames = l.gathered.frames[:0]
+	if l.err != nil || len(frame) == 0 {
 		l.mu.Unlock()
-		return false, nil
+		recycle(buffer)
+		return false
 	}
 	frame = append(frame, l.riders...)
 	l.riders = l.riders[:0]
@@ -194,7 +203,7 @@ func (l *framedConn) queue(call uint32, kind byte, prefix []byte, m proto.Messag
 	if clogged {
 		l.end(errClogged)
 	}
-	return mustFlush, nil
+	return mustFlush
 }
 
 // flush writes until nothing is unsent. If the connection is busy, it first lets other goroutines

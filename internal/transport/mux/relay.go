@@ -82,7 +82,7 @@ func (r *Relay) sendRiding() (queued bool) {
 	return true
 }
 
-func (r *Relay) sendAtOnce(b *batch.Batch) error {
+func (r *Relay) sendAtOnce(b *batch.Batch) (err error) {
 	kind := r.call.kind
 	if kind == ridingRelease {
 		kind = release
@@ -91,9 +91,12 @@ func (r *Relay) sendAtOnce(b *batch.Batch) error {
 		kind |= retryFlag
 	}
 	r.number = r.to.expect(r)
-	mustFlush, err := r.to.queue(r.number, kind, nil, r.call.request)
-	if mustFlush {
-		b.AtEnd(r.to)
+	if !r.to.gather(nodeLateness.gathering(), r.number, kind, nil, r.call.request) {
+		var mustFlush bool
+		mustFlush, err = r.to.queue(r.number, kind, nil, r.call.request)
+		if mustFlush {
+			b.AtEnd(r.to)
+		}
 	}
 	select {
 	case <-r.to.ended:

@@ -298,6 +298,11 @@ func (s *session) conclude(j *job, route string, reply proto.Message, err error)
 			return false
 		}
 	}
+	if s.fromNode && err == nil && isRelayed(j.kind) {
+		if s.gather(nodeLateness.gathering(), j.call, succeeded, appendRoute(make([]byte, 0, 64), route), reply) {
+			return false
+		}
+	}
 	return s.reply(j.call, route, reply, err)
 }
 
