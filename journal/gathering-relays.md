@@ -34,3 +34,18 @@ It does nothing while pins and adds take under 25 ms, or on a connection that wo
 That suits a network that is short of packets, where the target for a hold is missed anyway and the danger is a collapse. **It has not been measured on such a network.**
 
 [Several commits in flight](commits-in-flight.md) also cost packets once a commit takes many beats. The beat now follows half a commit's time, up to 8 ms, which saves about 2% there.
+
+## What one busy machine showed
+
+`ss` counted the segments of each connection for 5 s. Twenty nodes with four shards took 2,000 references a second, so that each pair had about the rate of sixty machines. These two runs are without the change.
+
+| Data segments and bare acknowledgements, a second | An add's p50 was 10 ms | It was 102 ms |
+|---|--:|--:|
+| Between nodes | 13,053 and 6,842 | 8,324 and 5,680 |
+| From nodes to the store | 6,960 and 2,575 | 2,981 and 2,683 |
+| From nodes to hosts | 3,468 and 1,683 | 4,058 and 3,699 |
+
+**So a third of the nodes' packets are bare acknowledgements, and nearly half once calls are late.** Linux delays one for 40 ms at most, so a reply that takes longer costs two packets.
+
+Two clusters of sixteen nodes and three shards then ran side by side, with and without the change, and with each commit held back for 35 ms. The machine was overloaded, and both served 77% of 1,600 a second.
+The nodes sent each other 4,175 data segments and 3,180 acknowledgements a second with it, and 5,020 and 3,503 without: 14% fewer. In a second such pair both served under a quarter, and one count is missing.
