@@ -121,3 +121,25 @@ tidemark-lab bench --production --large-bucket=false --nodes 14 --shards 14 --la
 | The nodes' µs for one | 1,546; 1,577; 1,580 | 1,534; 1,573; 1,569 |
 
 In the first run before, the machine was near its limit for a reason that I did not find.
+
+## Names
+
+A pin by name still read shard 0. Relays shared those reads, which left up to 7,500 a second from sixty nodes. A busy scheduler called that shard's leader directly, and shared nothing.
+
+| Option | |
+|---|---|
+| A scheduler shares its own reads, one at a time | Each pin waits up to a trip longer, and a hundred schedulers still send about 6,600 a second. |
+| Read the copies on shards 1 and 2 | That is two reads for one. |
+| **A lease, which counts as one more copy** | Chosen. A name that has copies is marked, and cannot change until a decision has removed the mark. That decision now waits for the leases, as a deletion does. So no row and no step is new. |
+
+A node asks for one once it has resolved a name fifty times in a second. A lower limit would slow the moves of a name that is merely polled. A client now sends these reads through its relay, however many they are.
+No row says whether a name has been leased. So in the first half second of a leader of shard 0, the move of any name that has copies waits.
+The model `lease` has no names; its deletion stands for the removal of the mark.
+
+## What could not be deleted
+
+| | Who still needs it |
+|---|---|
+| Forwarding | [Callers that name no shard](named-shards.md#why-forwarding-stays), which include the agents of 0.3 |
+| The exchange of loads | Forwarding, and the list of open shards from which all other callers choose |
+| `PinBase` | The repeat of an open that was recorded as a forward in row format 12 |
