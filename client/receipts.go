@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -347,7 +348,9 @@ func (l *ledger) settleEach(ctx context.Context, chosen func(*answer) bool) erro
 
 // sweep keeps the ledger small, so that a roll call seldom has to wait for a shard other than the one in doubt.
 func (l *ledger) sweep() {
-	for clock.Sleep(l.life, settleAfter/3) {
+	const every = settleAfter / 3
+	// The first wait is random, so that hosts which have begun together do not sweep together.
+	for wait := rand.N(every); clock.Sleep(l.life, wait); wait = every {
 		// While the bucket is down, these calls must not take the slots of pins.
 		ctx, cancel := context.WithTimeout(route.Abandoned(l.life), roundTimeout)
 		_ = l.settleEach(ctx, func(a *answer) bool { return time.Since(a.since) > settleAfter }) // the next round tries again

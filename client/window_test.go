@@ -44,3 +44,21 @@ func TestMostOfAnOverloadsSurplusIsNeverSent(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+// Each host of a large fleet makes a checkpoint a second. If all are refused, their retries must not outnumber them.
+func TestCallsThatALimitRefusesAreSeldomRetried(t *testing.T) {
+	const calls = 120
+	inVirtualTime(t, func(t *testing.T, f *fake, c *client.Client, _ *client.Host) {
+		f.inject(func(r request) bool { return r.name == "Publish" && r.refuse(api.Overloaded) })
+		var callers sync.WaitGroup
+		for range calls {
+			request := &api.PublishRequest{Token: ids.NewToken().String(), Head: "l0-fake"}
+			callers.Go(func() { _, _ = c.Raw().Publish(within(t, 5*time.Second), request) })
+			time.Sleep(time.Second)
+		}
+		callers.Wait()
+		if tries := f.count("Publish"); tries < calls || tries > calls*5/3 {
+			t.Errorf("%d publishes took %d tries", calls, tries)
+		}
+	})
+}

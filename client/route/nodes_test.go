@@ -242,3 +242,18 @@ func TestANodeThatNoPingWatchesIsProbedWithoutCredit(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayedPublishIsGivenLongerThanOtherCalls(t *testing.T) {
+	for l, want := range map[lane]bool{mostCalls: true, storeCalls: false} {
+		var cut error
+		r, now := routerOf(3), time.Now()
+		a := &attempt{target: target{lane: l}, client: new(mux.Client), node: &node{served: now, heard: now}, timeout: firstTimeout}
+		a.started, a.patience, a.cancel = now.Add(-2*firstTimeout), firstPatience(l), func(err error) { cut = err }
+		a.multiplexed.Store(true)
+		r.waiting.PushBack(a)
+		r.inspect(now)
+		if got := cut == errOverdue; got != want {
+			t.Errorf("a late call of lane %d is restarted: %v", l, got)
+		}
+	}
+}

@@ -9,13 +9,17 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
-// The Python and TypeScript SDKs have the same budget, with the same numbers.
+// The Python and TypeScript SDKs have the same budget, with the same numbers but for those of a limit.
 const (
 	mostRetryCredit  = 12
 	retryEarnedEvery = 500 * time.Millisecond
 	// An answered retry pays for more than itself, so a backlog drains ever faster while the cluster has room.
 	earnedByRetry = 2
 	earnedByCall  = 0.1
+	// A limit that refuses a call at once stays full for as long as the calls before it take. On sixty machines, quick
+	// retries then tripled the publishes and the adds. So such a retry costs more, and comes after at least half of limitPause.
+	costAfterLimit = 4
+	limitPause     = 500 * time.Millisecond
 	// No call waits for credit for much longer than this, since the others may be failing for reasons of their own.
 	longestLull = 30 * time.Second
 )
@@ -29,11 +33,12 @@ type retryBudget struct {
 	earned  chan struct{} // nil unless a call waits; the next answer closes it
 }
 
-func (b *retryBudget) noteAnswer(wasRetry bool) {
+// noteAnswer takes what the answered try has cost, which is 0 unless it was a retry.
+func (b *retryBudget) noteAnswer(cost float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if wasRetry {
-		b.spent -= earnedByRetry
+	if cost > 0 {
+		b.spent -= earnedByRetry * cost
 	} else {
 		b.spent -= earnedByCall
 	}
@@ -45,15 +50,15 @@ func (b *retryBudget) noteAnswer(wasRetry bool) {
 	}
 }
 
-// take pays for one retry. If it cannot, it returns what to wait for: an answer, or the time that earns a retry.
-func (b *retryBudget) take(now time.Time) (earned <-chan struct{}, wait time.Duration) {
+// take pays for one retry, which may leave a debt. If it cannot, it returns what to wait for: an answer, or the time that earns a retry.
+func (b *retryBudget) take(now time.Time, cost float64) (earned <-chan struct{}, wait time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.spent = max(0, b.spent-float64(now.Sub(b.updated))/float64(retryEarnedEvery))
 	b.updated = now
 	lacking := b.spent + 1 - mostRetryCredit
 	if lacking <= 0 {
-		b.spent++
+		b.spent += cost
 		return nil, 0
 	}
 	if b.earned == nil {
@@ -64,7 +69,7 @@ func (b *retryBudget) take(now time.Time) (earned <-chan struct{}, wait time.Dur
 
 // awaitRetry returns when a call may be sent again. Only one call of each lane competes for credit,
 // so the backlog of a dead shard does not keep the others' calls from it.
-func (r *Router) awaitRetry(ctx context.Context, lane *laneState, pause time.Duration, isFree bool) error {
+func (r *Router) awaitRetry(ctx context.Context, lane *laneState, pause time.Duration, cost float64, isFree bool) error {
 	if isFree {
 		clock.Sleep(ctx, pause)
 		return ctx.Err()
@@ -91,7 +96,7 @@ func (r *Router) awaitRetry(ctx context.Context, lane *laneState, pause time.Dur
 			return ErrClosed
 		}
 		var wait time.Duration
-		earned, wait = r.retries.take(time.Now())
+		earned, wait = r.retries.take(time.Now(), cost)
 		if earned == nil {
 			return nil
 		}

@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -197,6 +198,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	var failed *node
 	var last error
 	var reconnections int
+	var cost float64 // of this try, in the budget of retries
 	var missing missingLayer
 	timeout := firstTimeout
 	began := time.Now()
@@ -245,7 +247,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		outcome := outcomeOf(err, refused)
 		r.windows.noteTry(a, window, &lane.slots, outcome)
 		if outcome == answered {
-			r.retries.noteAnswer(repeated)
+			r.retries.noteAnswer(cost)
 		}
 		if a.mismatch != nil {
 			refused = r.misconfigured()
@@ -292,13 +294,19 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 				slot.leave()
 			}
 		}
+		cost = 1
 		if cut == errDeposed {
 			continue // the new leader is known, so there is nothing to wait for
 		}
 		// When a node dies, all its calls must get to another at once.
 		isFree := to.lane.isVital() || !repeated && !isOverloaded
 		// A try that a node has kept waiting needs no pause. So a backlog waits there, and starts as soon as a core is free.
-		if err := r.awaitRetry(ctx, lane, pause.Next()-time.Since(a.started), isFree); err != nil {
+		next := pause.Next()
+		if metLimit := isOverloaded && !a.turnedAway && time.Since(a.started) < limitPause; metLimit && !isFree {
+			cost = costAfterLimit
+			next += limitPause/2 + rand.N(limitPause/2)
+		}
+		if err := r.awaitRetry(ctx, lane, next-time.Since(a.started), cost, isFree); err != nil {
 			return nil, unanswered(err, last)
 		}
 		// An abandoned call keeps its slot while it pauses, which paces the whole lane. Then it

@@ -102,7 +102,7 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 		case a.leader != nil && a.leader != r.leaders[a.shard]:
 			r.probeCredit.noteFailure()
 			a.cancel(errDeposed)
-		case age > a.timeout && a.mayBeLost():
+		case age > a.allowedTime() && a.mayBeLost():
 			a.cancel(errOverdue)
 		}
 	}
@@ -134,6 +134,15 @@ func (a *attempt) isIgnored(now time.Time) bool {
 // mayBeLost reports whether another try could do better than one that is merely slow. A multiplexed
 // connection loses no call while it lives, and every way leads to the same leader.
 func (a *attempt) mayBeLost() bool { return !a.multiplexed.Load() || a.node != a.leader }
+
+// allowedTime is for an attempt that may be lost. One that waits for the store is far more often just slow,
+// and its repeat would have the leader begin all over again.
+func (a *attempt) allowedTime() time.Duration {
+	if a.lane == storeCalls && a.multiplexed.Load() {
+		return 3 * a.timeout
+	}
+	return a.timeout
+}
 
 // hear notes a node's answer to a request that was sent at the time asked.
 func (r *Router) hear(n *node, asked, now time.Time) {

@@ -120,10 +120,9 @@ func (f *fleet) order(p worker.Pace) {
 	}
 }
 
-// end stops the load, and waits until the workers have seen the garbage go.
+// end follows the order to end, and waits until the workers have seen the garbage go.
 func (f *fleet) end() error {
 	defer f.cancel()
-	f.order(worker.Pace{End: true})
 	return f.group.Wait()
 }
 

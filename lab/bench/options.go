@@ -72,6 +72,8 @@ type Options struct {
 	Part, Parts int
 	StartAt     time.Time
 
+	// Out, if set, is a file that gets a first record as soon as the load stops. After a collapse the final one can take minutes.
+	Out string
 	// Profiles is a directory for CPU profiles of the nodes and the workers, or empty.
 	Profiles string
 	// Progress receives messages for people to read.

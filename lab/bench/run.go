@@ -107,6 +107,10 @@ func (r *run) measure(record *Record, event event) (err error) {
 	}
 	record.Seconds = r.fleet.now()
 	r.say("the load has stopped; waiting for the garbage that it made to go")
+	r.fleet.order(worker.Pace{End: true})
+	if err := r.saveFirst(*record, steps); err != nil {
+		r.say("saving the first record: %v", err)
+	}
 	if err := r.fleet.end(); err != nil {
 		return err
 	}
@@ -119,6 +123,21 @@ func (r *run) measure(record *Record, event event) (err error) {
 	record.judgeFurtherRates()
 	record.AddSamples(stopMeters())
 	return nil
+}
+
+// saveFirst saves what is known when the load stops. That lacks the fate of the last garbage, and the last reads.
+func (r *run) saveFirst(record Record, steps []step) error {
+	if r.Out == "" || r.FindCapacity {
+		return nil
+	}
+	r.fleet.mu.Lock()
+	defer r.fleet.mu.Unlock()
+	record.Epoch = r.fleet.epoch
+	record.Timeline = r.fleet.timeline
+	record.Result.Notes = append([]string{"this was saved before the run's last checks"}, r.fleet.notes...)
+	r.conclude(&record, steps)
+	record.judgeFurtherRates()
+	return record.Save(r.Out)
 }
 
 // steady runs at one rate. With an event, it goes on until that is over.

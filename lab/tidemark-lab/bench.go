@@ -24,7 +24,7 @@ type benchFlags struct {
 	part, startAt     string
 	json, fleet       bool
 	production, where bool
-	out, series       string
+	series            string
 	tap               storetap.Tap
 }
 
@@ -126,7 +126,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.StringVar(&f.startAt, "start-at", "", "when all parts begin, as in 2027-01-04T12:00:00Z")
 	flags.BoolVar(&f.json, "json", false, "end with one line of JSON")
 	flags.BoolVar(&f.where, "where", false, "also print where the time went, as Markdown")
-	flags.StringVar(&f.out, "out", "", "save the result with its histograms to this file, for merge")
+	flags.StringVar(&f.Out, "out", "", "save the result with its histograms to this file, for merge; it is first written when the load stops")
 	flags.StringVar(&f.Profiles, "profiles", "", "save CPU profiles of the nodes and the workers to this `directory`")
 	flags.StringVar(&f.series, "series", "", "save a line of JSON for each second to this file, for plots")
 }
@@ -264,8 +264,8 @@ func (f *benchFlags) report(cmd *cobra.Command, record *bench.Record) (err error
 	if f.json {
 		err = json.NewEncoder(cmd.OutOrStdout()).Encode(record.Result)
 	}
-	if err == nil && f.out != "" {
-		err = record.Save(f.out)
+	if err == nil && f.Out != "" {
+		err = record.Save(f.Out)
 	}
 	if err == nil && f.series != "" {
 		err = record.SaveSeries(f.series)
