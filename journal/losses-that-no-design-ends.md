@@ -39,3 +39,25 @@ A file that the agent keeps dirty would show it each `sync`, through the writeba
 [The nodes cannot tell](bugs/a-node-was-resumed-from-its-memory.md#why-the-nodes-cannot-close-the-rest), but a roll call after every failover would end the loss. So it is no assumption that must stay. Its price is that one dead agent stops deletion after any change of leader.
 It was not built. A receipt restores a pin only in a gap of serial numbers, so each failover would have to begin a new group, and claim a block in the bucket before it grants. I14 spares pins just that wait.
 Answering early only once every replica has the commit was considered too. It would put each pin behind the bucket whenever one node is down, and two resumed nodes would still lose a hold.
+
+A second look, before the protocol was closed, found that the block is not the obstacle. Each epoch already skips 2²⁰ serials and records them as a gap (G21), so a lost pin's serial could be restored after a plain failover.
+What is missing is on the holder's side. It drops a receipt once the shard's shipped counter has passed it in the same group, and a new leader's skip passes every lost serial at once. So replies, receipts and roll calls would all have to go by epochs.
+
+| Option | Why it was not built |
+|---|---|
+| A doubt after every failover | A machine that dies often takes an agent with it, and then no older layer is deleted until somebody fences that host. Each doubt also calls every host, and refuses the old tokens of callers that do not check receipts (H5). |
+| A doubt only until the old leader has shown its log | That spares handovers and restarts, but not the death of a machine, which is the case above. |
+| No deletion for 15 s after a failover, by when holders have settled | It narrows the window. A paused holder settles nothing, and silence is no answer. |
+
+None of these was modelled. The loss needs a reverted VM, a second node that dies and a third that lags, all within one unshipped pin's 10 s. The first option would cost something at every loss of a machine. So the bug stays open, with a known fix.
+
+## One token on two shards: no fix keeps the shards apart
+
+Take shards A and B, with A cut off, and a token that names no shard. In one run, A has pinned a snapshot under that token. In the other it has not. B then gets the same pin in both, and has the same rows and messages.
+It must refuse in the first run, and grant in the second, since a shard's pins go on while another is down. Giving each token a home shard only moves the choice: pins would then stop with that shard, and take two commits.
+
+A token that names its shard has no such second run, but released programs send plain ones. Both holds are real and can be released, and the SDKs never use a token twice. The bug stays in the list, because its answer is still not the documented one.
+
+## `BeginChange` stays
+
+The SDKs and the command line of 0.3 call it before each change of a setting, and its guide to the API tells other clients to. Nodes must serve those.
