@@ -136,3 +136,12 @@ Models that wrote none of the code ran these, for 150 s each. Every configuratio
 | 21c9a282, two small changes later | 121 | nine, buckets, losses, sudden |
 
 The first shared its machine with other tests, and `mirror` took ten minutes for no known reason.
+
+## The scripts again, on an overloaded machine
+
+At c315f2ee, 84 of 101 passed at first. Five more had lacked a path or a Firecracker, and passed with those. Four met their time limit while a sync took seconds, and passed on a tmpfs.
+So did one that had shown a live branch being abandoned. Its rule waits only 10 s, so we infer that one save took that long. Two show the two open bugs above, and five need what [has been removed](replaced-tests.md#every-test-that-has-lost-its-name-since-03).
+
+## VMs that agents start, and a mirror with TLS
+
+`machines` found [two slight bugs](bugs/a-deadline-spoilt-a-start-or-a-question.md) in its first minute. `securemirror` held in its first run, of 50 s. A model that wrote neither feature wrote both.
