@@ -709,3 +709,17 @@ A further model, which wrote none of this, has read 35121ff1. Its verdict is **m
 | `TestAShardThatCannotWriteItsHeadSoonStopsAnswering` | It has the case of a head that is gone as well, with its old 2 s. |
 | The salvage checker's excuse for a hold on a link | The excuse stays, since no link can pin an open layer (I3). But a hold that it excuses must now have ended once the loss is accepted. |
 | `TestRecoveryElsewhere` | It fails unless some shard has begun a new group. A restart of a majority would pass that too. |
+
+## The changes since 35121ff1
+
+No test has lost its name. A model that wrote none of these changes read them. Its verdicts are **model-labelled**, and it planted no bug.
+
+| Change | Verdict |
+|---|---|
+| `TestDamageAtTheFirstSiteNeverReachesAMirror` stops its mirror before the last drills | The same assertions. Those drills no longer run beside a mirror, as the promise check's still does. |
+| The peers' tests and `load_permits.py` use the hosts' own framing | As strict. Every case is kept, with a status for each refusal, and a caller of another protocol is new. |
+| `TestManyReadersOfAFailingStore` counts pages by windows | As strict. An empty window counts as a leaked page. |
+| Retention's counts of what it lists, and the rights of a rollback | Stricter |
+| The rest of the changed lines that have a number or an assertion | They follow renamings and new arguments. They were only skimmed. |
+
+The tests that [keep their leaders](tests-that-failed-by-chance.md#a-freeze-that-caused-an-election), the copy's longer wait and the seven above are that model's own, and have had no second reader.
