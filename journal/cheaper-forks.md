@@ -64,6 +64,25 @@ On twelve local hosts of eight small forks, everything together took the agents'
 | For a sequential reader in a crowd: no bound on prefetches while the link is full; reading four times as far ahead; no credit; trees of two children | Eight hosts read 64 MiB in 1.76 s. Adding these in turn gave 1.71, 1.57, 1.51 and 1.45 (medians of three). Each would hurt faults, or make more hosts relay. |
 | For twenty unrelated guests: fetching the second stage only when it is pushed | Four guests on one core fetched 66 MB in place of 100, and their agent used 1.12 s in place of 1.17 (medians of 7 and 16). They answered no sooner, as in [the first trial](guesses-must-pay.md#decoding-later). |
 
+## Beside DART again
+
+As [before](fetching-from-peers.md#measurements), eight hosts with links of 90 MiB/s each read 64 new MiB at once, with no TLS, in turn with DART 149bc3e. This time all had all cores of the busy machine, and DART read a plain web server with the store's delay and link. Every byte was compared.
+
+| | Runs | The last host, s | The store sent, MiB |
+|---|--:|--:|--:|
+| Tidemark, with its open, decryption and verification | 9 | 1.66 (1.46 to 1.80) | 71 to 73 |
+| DART with its defaults | 5 | 2.19 (2.04 to 2.24) | 64 |
+| With blocks of 1 MiB, and 16 ahead | 5 | 2.37 (2.18 to 2.55) | 64 |
+| And a chain in place of a tree | 4 | 1.48 (1.34 to 1.75) | 64 |
+| With those blocks, and a tree for each MiB | 4 | **1.30** (1.27 to 1.34) | 64 |
+
+**So Tidemark beats DART's defaults, and loses to its best settings.** The links allow 0.71 s. With the four trials above Tidemark took 1.45 s, so most of the gap is the caution of its read-ahead and the width of its trees.
+
+## Under faults
+
+One run of the promise check's `peers`, of 60 s with 15 faults, found the promises about peers kept. It broke three others (30, 34 and 68), because a rebooted agent did not fence its earlier life.
+I had started it in a network namespace whose `/sys` has no network card, on a machine with no firmware UUID. An agent cannot prove there that it is on the same hardware. The run was not repeated.
+
 ## What stands in the way
 
 **The fork.** In a profile after the new protocol, decoding and verifying were 19% of an agent, Go's scheduler 15%, peers 16%, the cache's files 7%, pushing 6% and its own page faults 6%. Half of that is one pass over each byte. The guests' own CPU and the tunnels' are another two thirds of the agent's.

@@ -49,7 +49,7 @@ In the first, hosts fetched 1.9 and 1.7 times their need, which includes what th
 | DART with its defaults | 1.87, 1.59, 1.97 | 64 |
 | DART with blocks of 1 MiB, and 16 of them ahead | 1.55, 1.56, 1.77 | 64 |
 
-**So this matches DART's time, and does not beat it.** DART was told its members beforehand. Our hosts learn of each other during the burst, and the first reads do not wait for that.
+**So this matches DART's time, and does not beat it.** [A later comparison](cheaper-forks.md#beside-dart-again) tried more of its settings. DART was told its members beforehand. Our hosts learn of each other during the burst, and the first reads do not wait for that.
 A host knows all who came before it, so only one that outranks all of those can have gone to the store. Asking just those, and adding a caller to the list at once, removed two thirds of the excess.
 
 ## What went wrong on the way
