@@ -103,6 +103,14 @@ func (a Admission) admitToStore(ctx context.Context, caller *api.Caller, permit 
 	return t, nil
 }
 
+// admitAdd is admitToStore for an AddLayers. That is refused before a publish would be, so the checkpoints that have begun can finish.
+func (a Admission) admitAdd(ctx context.Context, req *api.AddLayersRequest, permit grants.Permit, denied error) (turns, error) {
+	if req.Hold == "" && a.storing.IsNearlyFull(chargedTenant(req.Caller, permit, denied)) {
+		return turns{}, api.Errorf(api.Overloaded, "too many of the tenant's calls wait for the store; back off and retry with the same token")
+	}
+	return a.admitToStore(ctx, req.Caller, permit, denied)
+}
+
 // admitSeal never waits. A seal names no namespace, so it counts against its host, or against all that its key may write.
 func (a Admission) admitSeal(ctx context.Context, caller *api.Caller) (*fair.Turn, error) {
 	share := limitedName(caller)

@@ -113,3 +113,30 @@ func TestHostsThatFloodWithNoGrantsLeaveRoomInAShard(t *testing.T) {
 		t.Errorf("the shard has %d publishes, and another host's got %v", admitted, err)
 	}
 }
+
+func TestATenantsAddsAreRefusedBeforeItsPublishes(t *testing.T) {
+	a := NewAdmission()
+	user := &api.Caller{Role: string(certs.User)}
+	add := func(tenant string) error {
+		turns, err := a.admitAdd(t.Context(), &api.AddLayersRequest{Caller: user}, grants.Permit{Namespace: tenant}, nil)
+		turns.end()
+		return err
+	}
+	var before, after int
+	for {
+		if add("busy") == nil {
+			before++
+		} else {
+			after++
+		}
+		if _, err := a.admitToStore(t.Context(), user, grants.Permit{Namespace: "busy"}, nil); err != nil {
+			break
+		}
+	}
+	if after < 100 || before < 2*after {
+		t.Errorf("adds were admitted beside %d publishes, and %d more publishes after that", before, after)
+	}
+	if err := add("quiet"); err != nil {
+		t.Errorf("another tenant's add got %v", err)
+	}
+}

@@ -80,7 +80,7 @@ func (c *addCall) Prepare(ctx context.Context) (err error) {
 	}
 	applyPermit(&add.Request, c.permit, c.denied)
 	s.setPayer(ctx, add, c.permit)
-	c.turn, err = s.Admission.admitToStore(ctx, req.Caller, c.permit, c.denied)
+	c.turn, err = s.Admission.admitAdd(ctx, req, c.permit, c.denied)
 	if err != nil {
 		return err
 	}

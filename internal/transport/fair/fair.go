@@ -72,6 +72,17 @@ func (q *Queue) Enter(ctx context.Context, caller string, cost int) (*Turn, erro
 	}
 }
 
+// IsNearlyFull reports whether a caller has used three quarters of the running calls that SharedCalls leaves it.
+func (q *Queue) IsNearlyFull(caller string) bool {
+	if q == nil {
+		return false
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	s := q.shares[caller]
+	return s != nil && s.running > 0 && 4*s.running >= 3*(q.limits.SharedCalls-q.running+s.running)/2
+}
+
 // join returns a turn that has begun or is waiting, or nil if the caller has too many calls.
 func (q *Queue) join(caller string, cost int) *Turn {
 	q.mu.Lock()
