@@ -62,6 +62,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Slow and throttled stores](slow-stores.md)
 - [Overload](overload.md)
 - [One door](one-door.md)
+- [What a surplus call costs](surplus-calls.md)
 - [Cancelling abandoned pins](cancelling-pins.md)
 - [Calls in batches](batched-calls.md)
 - [Fewer packets and wake-ups](fewer-packets.md)

@@ -28,3 +28,14 @@ In 67 of those moves, the receiving node had earlier handed a shard over for bei
 
 The nodes' metrics had shown `unavailable` for one publish in eleven. Twelve forced moves under 200 lives a second gave about 400 such errors, and no caller of the SDK saw one.
 They were answers to relaying nodes. Over half came from the new leader while it was getting ready, and the relay asked again every 3 ms. A relayed call now waits there for up to 250 ms.
+
+## A leader that has lost its cores
+
+At 80,000 references a second, one leader's host took two of its cores. Its shard fell behind for good, while its followers were mostly idle.
+A node counted as slow by the delay of its commits, and [the door](one-door.md) exists to keep that low. So the balancer lacked two facts: that calls are waiting, and how much CPU each node could get.
+
+Counting the wait at the door by itself would move every shard of a cluster that is simply overloaded. So it counts only once it has lasted 2 s, and if most other nodes have more idle cores than this one can get in all.
+
+In the case `crowded`, four nodes have two cores each, and serve 7,000 pins and 200 lives a second on two shards. Then four busy threads share the leader's cores.
+In each of three runs the leader found that it was starved, and the shard moved. In the two quiet ones that took 6 to 9 s, because the backlog came and went at first. No call failed, the worst p99 was 1.6 and 2.9 s, and 6 s later it was 15 and 35 ms.
+The third machine stalled as a whole, and 7,500 calls failed. With only two busy threads the leader nearly kept up, and stayed. The old version was not run with four.

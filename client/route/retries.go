@@ -17,7 +17,7 @@ const (
 	earnedByRetry = 2
 	earnedByCall  = 0.1
 	// A limit that refuses a call at once stays full for as long as the calls before it take. On sixty machines, quick
-	// retries then tripled the publishes and the adds. So such a retry costs more, and comes after at least half of limitPause.
+	// retries then tripled the publishes and the adds. So such a retry costs more, and comes after at least half of limitPause (journal/surplus-calls.md).
 	costAfterLimit = 4
 	limitPause     = 500 * time.Millisecond
 	// No call waits for credit for much longer than this, since the others may be failing for reasons of their own.

@@ -13,7 +13,7 @@ import (
 
 // To read a call and refuse it costs a node about as much as to serve it, so most of an overload's surplus must never be sent.
 // Once a node has turned away a call that begins something, that tenant's next ones for that shard wait here, in a window.
-// Each answer lets the next one go, so no call waits beside idle cores (journal/one-door.md).
+// Each answer lets the next one go, so no call waits beside idle cores (journal/surplus-calls.md).
 const (
 	// A window gains a slot for this many answers, and loses one for each try that is turned away. So about a fifth of the tries are.
 	answersForASlot = 4
