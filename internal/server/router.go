@@ -125,6 +125,7 @@ type Router struct {
 func NewRouter(c config.Node, repository ids.Repository, e engine.Engine, own *certs.Credential) *Router {
 	r := &Router{config: c, repository: repository, engine: e, client: newPeerClient(c.URL, own), relaying: relays{leaderOf: func(id ids.Shard) string { return e.Leader(id) }}}
 	r.Door = door.New(r.claimsOf)
+	r.leasedNames = loans.OfNames(r.Peers())
 	return r
 }
 

@@ -3,10 +3,12 @@ package names
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -45,6 +47,41 @@ func TestANameChangesOnlyOnceItsLastOfferIsWithdrawn(t *testing.T) {
 		if _, undone := errors.AsType[*NeedWithdrawal](err); undone != offeredAgain {
 			t.Errorf("offered again: %v, and the removal gave %v", offeredAgain, err)
 		}
+	}
+}
+
+// An endlessLease is of one subject.
+type endlessLease uint64
+
+func (endlessLease) Begin() {}
+
+func (l endlessLease) Recall(subject uint64, _ func() bool) time.Duration {
+	if subject == uint64(l) {
+		return time.Hour
+	}
+	return 0
+}
+
+func TestANameIsLeasedOnlyWhileItIsCopiedAndStaysMarkedUntilTheLeaseEnds(t *testing.T) {
+	err := withName(t, func(tx *catalog.Tx) {
+		catalogtest.Own(tx)
+		wantLeasable := func(when string, want bool) {
+			if _, ok := Leasable(&tx.View, latest); ok != want {
+				t.Errorf("%s, it may be leased: %v", when, ok)
+			}
+		}
+		wantLeasable("when it is new", false)
+		offer := Offer(tx, []string{latest})
+		wantLeasable("while its mark may be unshipped", false)
+		NoteCopied(tx, offer)
+		wantLeasable("once it is copied", true)
+		withdrawal := BeginWithdrawal(tx, offer.Names)
+		wantLeasable("during its withdrawal", false)
+		tx.Env.Leases = endlessLease(LeaseKey(latest))
+		NoteWithdrawn(tx, withdrawal)
+	})
+	if err != (catalog.OnLoan{Left: time.Hour}) {
+		t.Errorf("unmarking a leased name gave %v", err)
 	}
 }
 
