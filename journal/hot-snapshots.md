@@ -136,6 +136,10 @@ A node asks for one once it has resolved a name fifty times in a second. A lower
 No row says whether a name has been leased. So in the first half second of a leader of shard 0, the move of any name that has copies waits.
 The model `lease` has no names; its deletion stands for the removal of the mark.
 
+**The first version leased no name at all,** because the router's borrower was never made, and a nil one is valid. Its end-to-end test passed, and still passed when I removed the wait. With the borrower it fails then.
+One run each on a busy machine had fourteen nodes, three schedulers and about 430 pins by name a second. Nodes answered 0.59 `GetName` for a reference without leases, counting relayed ones twice, and 0.40 with them, plus four renewals a second.
+A client that prefers the leader of shard 0 still calls it directly. That is half of them with fourteen nodes, and one in twenty with sixty.
+
 ## What could not be deleted
 
 | | Who still needs it |
