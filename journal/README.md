@@ -217,6 +217,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Retention that looks only at what has changed](retention-of-changes.md)
 - [Retention reads only what is at stake](reading-only-what-is-at-stake.md)
 - [Each shard applies keep-last to its own sandboxes](retention-on-each-shard.md)
+- [A shard's jobs have only what they need](a-shards-jobs.md)
 - [Listing millions of snapshots](long-listings.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [Push and attach do not guess](push-does-not-guess.md)

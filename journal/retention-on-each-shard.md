@@ -49,3 +49,36 @@ With the 12 to 19 ms that a commit takes on borrowed machines, that is 50 to 80 
 
 A decision now takes up to 64 sandboxes, or 32 KiB. In `BenchmarkTrash`, 3,000 sandboxes on nine shards were all gone 1.3 s after their stays had ended, against 1.9 s.
 That is one run each on a busy machine, where commits are quick, and includes up to a second between two looks.
+
+## Large layers
+
+```sh
+go test ./lab/background -run XX -bench 'Retention/per_label=$' -benchtime 1x -families 20 -layer-mb 20
+```
+
+Each of twenty sandboxes has four checkpoints of two layers of 20 MB, and loses one. In two runs on three cores of a busy machine, the nodes read 120 MB for a deletion, which is six GETs.
+They took 0.24 and 0.27 s of CPU for it, with their idling and without TLS to the store. That is twice [the earlier figure](reading-only-what-is-at-stake.md#the-bytes) for a GB. Runs with 100 sandboxes on a quiet machine were cut off after a minute, with no result.
+
+| Three million such snapshots a day, calculated | Gbit/s for each node | Cores for each, with TLS |
+|---|--:|--:|
+| 3 nodes | 11 | 3.5 |
+| 15 | 2.2 | 0.7 |
+| 60 | 0.6 | 0.2 |
+
+So the reading stays on the nodes. Three need a fast network for that fleet, or else delete late and read less.
+All of a node's shards may now read at once, where eight did in the whole cluster. So their checks leave 32 of the node's 128 streams to seals, and it remembers 16,384 unfinished readings in place of 4,096. Neither limit was reached in a run.
+
+## A mass purge
+
+`tidemark-lab bench life purge --steps 5 --node-cores 0-3` deletes 20,000 sandboxes beside 1,000 pins and 200 lives a second. It took three alternating runs of each commit, on a 32-core machine on which two other benchmarks had the other cores.
+
+| | 35121ff1 | 95ac4a1d |
+|---|--:|--:|
+| The purge, s | 2.4, 2.2, 2.3 | 2.2, 2.2, 2.2 |
+| A pin's p99 in its 3 s, ms | Not recorded | 41, 82, 68 |
+| The same in the 3 s before it | Not recorded | 11, 103, 88 |
+| In the 3 s after it | Not recorded | 8, 57, 57 |
+| In the whole run | 37, 31, 82 | Not recorded |
+
+**The limit of 50 ms held in one run of three.** In the other two, pins were as slow before the purge began, so they say little about it. The cause was not found: one of the other benchmarks was filling 16 GB of memory, but it did so in every run.
+The purge's pace was left as it is. Its deletions are callers' own requests, which the door admits.
