@@ -23,7 +23,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
 | Lost data | 101 | 97 | 4 |
-| Wrong answer | 99 | 97 | 2 |
+| Wrong answer | 100 | 98 | 2 |
 | Hole | 19 | 15 | 4 |
 | Hang | 95 | 88 | 7 |
 | Leak | 33 | 25 | 8 |
@@ -141,6 +141,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A revert was missed against a node that had been cut off. | Fixed | `TestALapseIsFoundAgainstANodeThatWasCutOffDuringAnEarlierOne` and `TestALapseIsFoundAgainstANodeThatOnlyOthersHadReached` in `internal/engine/raft/cluster/gossip` | A roster has an uptime for each live node. One long pause of a VM may count as several lapses. | [Journal](../../journal/bugs/a-revert-was-missed-against-a-cut-off-node.md) |
 | Lost data | The automatic fence of such a holder ended a new hold. | Fixed | None. That fence was undone. | The leak is back. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
 | Lost data | A command's own fence of its holder ended a new hold. | Fixed | `TestACommandThatEndsSparesANewHoldOfItsHolder` in `test` | Such a holder counts for a minute more, and stays if its last report is lost. | [Journal](../../journal/bugs/a-command-fenced-its-holder-by-a-listing.md) |
+| Wrong answer | A read of a volume's `state` during a checkpoint with `--no-vm` could get wrong bytes. | Fixed | `TestKeepingTheStateUndoesNoWrite` in `internal/agent` | Such a read waits for the file's copy. | [Journal](../../journal/bugs/a-failed-checkpoint-without-the-vm-removed-its-state.md#a-read-beside-the-copy) |
 | Wrong answer | The example scheduler's `fork` succeeded if an unrelated sandbox had the name. | Fixed | `TestARepeatedForkTakesNoOtherSandboxForItsOwn` in `internal/agent` | None. | [Journal](../../journal/bugs/the-example-schedulers-fork-took-any-sandbox-for-its-own.md) |
 | Wrong answer | A shard that loses a forward answers a repeated add afresh, and leaves a hold on the other shard. That is left under `wait_for_store = "never"`. | Fixed | `TestATicketHoldersForwardOutlivesARecovery` in `internal/shard` | `wait_for_store = "never"` is gone. | [Journal](../../journal/bugs/a-lost-forward-leaves-a-hold.md) |
 | Wrong answer | After a reboot, the example scheduler's `run` returned the last boot's dead volume. | Fixed | `TestARunAfterARebootReturnsNoDeadVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/the-example-scheduler-ran-a-dead-volume.md) |

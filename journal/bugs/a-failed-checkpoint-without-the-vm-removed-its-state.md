@@ -21,3 +21,11 @@ The agent first writes the file again, after the freeze, so the volume keeps it 
 ## Review
 
 A second engineer wrote to `state` while such checkpoints failed. Writing the file again undid some of those writes, which was a new bug. Other changes to the file now wait for the copy.
+
+## A read beside the copy
+
+`TestKeepingTheStateUndoesNoWrite` later failed once on a busy machine, with wrong bytes. Reads did not wait for the copy, as writes do. A read that had found its bytes in the generation that was then frozen
+could reach them after the checkpoint had removed the file from it. By reading, nothing stored was wrong. With a pause of up to 20 ms planted at that point, the test failed in 6 runs of 6.
+
+The copy now waits for the reads of `state` that have begun, and the test passed 6 of 6 with the same pause. Other files' reads take no lock.
+**Not checked:** on a full disk, `Checkpoint.Keep` moves a writable memory file's changes out of that generation too, perhaps beside a read.

@@ -103,7 +103,7 @@ func (fs *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Read
 	case *file:
 		fs.noteRead(node)
 		fs.o.Observer.ReadingDisk(node.directory.volume, node.name, int64(in.Offset))
-		n, err := node.content.ReadAt(ctx, buffer, int64(in.Offset))
+		n, err := fs.readAt(ctx, node, buffer, int64(in.Offset))
 		switch {
 		case err == nil, err == io.EOF:
 			return fuse.ReadResultData(buffer[:n]), fuse.OK
@@ -119,6 +119,27 @@ func (fs *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Read
 		}
 	}
 	return nil, stale
+}
+
+// readAt reads from a file. A checkpoint may take the state out of the generation that it has frozen, once
+// it has copied that file under Exclusively. So the copy must wait for the reads that still use that generation.
+func (fs *FS) readAt(ctx *callerContext, f *file, buffer []byte, offset int64) (int, error) {
+	if f.name == fs.o.StateFile {
+		if !f.share(ctx) {
+			return 0, errLocked
+		}
+		defer f.access.RUnlock()
+	}
+	return f.content.ReadAt(ctx, buffer, offset)
+}
+
+// share takes f.access for reading. It fails if that would make an impatient caller wait.
+func (f *file) share(ctx *callerContext) bool {
+	if ctx.impatient {
+		return f.access.TryRLock()
+	}
+	f.access.RLock()
+	return true
 }
 
 // writable returns the file that a request wants to change.
@@ -187,17 +208,13 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	return uint32(n), status
 }
 
-// errLocked ends an impatient write to a file that is locked, as by a removal that waits for other writes.
+// errLocked ends an impatient request for a file that is locked, as by a removal that waits for other writes.
 var errLocked = errors.New("the file is locked")
 
 // writeAt writes to a file, unless it has been removed.
 func (fs *FS) writeAt(ctx *callerContext, f *file, data []byte, offset int64) (int, error) {
-	locked := f.access.TryRLock()
-	if !locked && ctx.impatient {
+	if !f.share(ctx) {
 		return 0, errLocked
-	}
-	if !locked {
-		f.access.RLock()
 	}
 	defer f.access.RUnlock()
 	if fs.node(f.id) != f {
@@ -219,8 +236,8 @@ func (fs *FS) writeAt(ctx *callerContext, f *file, data []byte, offset int64) (i
 	return n, cmp.Or(err, fs.noteDiffWrite(f.directory, ctx.thread))
 }
 
-// Exclusively calls use while no process can change or remove a file. It does nothing if there is no
-// such file.
+// Exclusively calls use while no process can change or remove a file, or read it if it is the state.
+// It does nothing if there is no such file.
 func (fs *FS) Exclusively(v *volume.Volume, name string, use func(*volume.File) error) error {
 	d := fs.directoryOf(v)
 	if d == nil {
