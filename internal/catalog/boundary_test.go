@@ -167,7 +167,7 @@ func TestOnlyTheRulesWriteRows(t *testing.T) {
 func TestTheCatalogHasNoIOClockOrGoroutines(t *testing.T) {
 	const module = "github.com/tidemark/tidemark/"
 	pure := []string{
-		"bytes", "cmp", "crypto/sha256", "encoding/base64", "encoding/binary", "encoding/json", "errors", "fmt", "iter", "hash/crc32",
+		"bytes", "cmp", "crypto/sha256", "encoding/base64", "encoding/binary", "encoding/json", "errors", "fmt", "iter", "hash/crc32", "hash/fnv",
 		"maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time", "github.com/dustin/go-humanize",
 		"google.golang.org/protobuf/proto", module + "api", module + "internal/engine", module + "internal/ids",
 	}

@@ -28,4 +28,4 @@ A second engineer wrote to `state` while such checkpoints failed. Writing the fi
 could reach them after the checkpoint had removed the file from it. By reading, nothing stored was wrong. With a pause of up to 20 ms planted at that point, the test failed in 6 runs of 6.
 
 The copy now waits for the reads of `state` that have begun, and the test passed 6 of 6 with the same pause. Other files' reads take no lock.
-**Not checked:** on a full disk, `Checkpoint.Keep` moves a writable memory file's changes out of that generation too, perhaps beside a read.
+`Overlay.Move` takes bytes out of a frozen generation too, but already waits for earlier reads.
