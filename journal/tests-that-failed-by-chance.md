@@ -131,3 +131,24 @@ With the nodes also stopped at random for 0.3 to 0.9 s, on a busy machine, it hu
 
 It then passed 6 runs of 6 under the same stops. All tests that lose answers through `startDoubting` or `loseDisks` have the setting, and three more that call in such an outage.
 The fleets of `internal/agent` and the floods do not, since elections are part of what they test.
+
+## A scheduler's failure that is not explained
+
+`TestASchedulerThatIsKilledNeverResumesAnOlderState` failed once in CI, after about 80 s, which is a plausible time for a run that passes. Its own words were cut from the output, and only the end of one node's log was kept. **The cause was not found, and the test is unchanged.**
+
+| Guess | What was tried | Result |
+|---|---|---|
+| Stalls and elections | 10 runs or more under the race detector, with processes stopped at random for up to 0.9 s | All passed. |
+| An agent that starts before the last has died | Four runs with restarts after at most 50 ms, for five minutes | None failed, and none had ended. |
+| A sweep that refuses a deposed volume | 24 runs with far more kills, and a patience of 0.7 s | All passed. |
+| A kill while the test has a file open | One kill before the write, and one after | Both passed. |
+| A rare data race | 14 more runs under the race detector, on later code | All passed. |
+
+A data race, a traceback and a failed `fsck` would all fit that time, and a wrong state is not ruled out. `.ci/run` now ends by repeating what each failed test said.
+
+## What a busy machine showed
+
+- `TestKeepingTheStateUndoesNoWrite` failed for [a real bug](bugs/a-failed-checkpoint-without-the-vm-removed-its-state.md#a-read-beside-the-copy).
+- `TestHostsAndUsers/NamesUnderFire` failed four times, and the first guess was the new leases. That was wrong: other work kept the disk busy, so each write to the store took up to a second. On a tmpfs, beside the same work, it passed.
+
+`test/sdk` runs one test at a time, and took 700 s in CI. It now starts with the audit and the torture, and not after them. The three demos run side by side, which took 131 s on a busy machine. Neither gain was timed in a whole run.
