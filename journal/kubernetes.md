@@ -88,6 +88,8 @@ An agent's children end with its container, and its image has neither a shell no
 Those pods are a StatefulSet, because `kubectl drain` leaves a DaemonSet's, and would then save nothing. The price is that their number is set by hand.
 The launcher refuses an agent in another PID namespace, which would otherwise record, and later kill, some other process.
 
+In `make kubernetes`, a QEMU in that pod counted on through an upgrade, the deletion of the agent's pod, a kill of both of its processes, and a drain. The whole test took 13 minutes on a busy machine.
+
 ## The mirror
 
 The nodes' URLs work only inside their cluster, so the mirror's processes run at the first site, under an account of their own. That site therefore has a key to the mirror's bucket, though its nodes do not.

@@ -102,6 +102,9 @@ The steps that only wait for the store also take 16 shards at once, where they t
 | Before | 21.5 | 21.4 | 13.1 | 75.0 | 32,534 |
 | After | 5.1 | 7.3 | 3.4 | 27.9 | 10,897 |
 
+**A whole day was not run,** because the test made only 2.5 rounds a second. Two shards with 600,000 layers and 2,578 rounds, which is three and a half hours, were read in 1.7 s, and a sandbox after 13.3 s and 931 requests.
+By count, a day is about 350 requests for each shard, or 21,000 for sixty.
+
 ## Damage in the mirror's own store
 
 | Option | |
