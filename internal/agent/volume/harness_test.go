@@ -138,6 +138,7 @@ type life struct {
 	ctx     context.Context
 	end     context.CancelFunc
 	dying   sync.Once
+	isDead  atomic.Bool // set before the rest of the death, which a process must not outlive to record
 	manager atomic.Pointer[volume.Manager]
 	sdk     *client.Client
 	cache   *cache.Cache
@@ -202,6 +203,7 @@ func (h *host) start() {
 
 func (l *life) die() {
 	l.dying.Do(func() {
+		l.isDead.Store(true)
 		if m := l.manager.Load(); m != nil {
 			m.CloseJournal()
 		}
@@ -209,7 +211,9 @@ func (l *life) die() {
 	})
 }
 
-func (h *host) dead() bool { return h.life.ctx.Err() != nil }
+func (l *life) hasEnded() bool { return l.isDead.Load() || l.ctx.Err() != nil }
+
+func (h *host) dead() bool { return h.life.hasEnded() }
 
 // kill ends the process, and waits for what is left of it.
 func (h *host) kill() {
@@ -276,7 +280,7 @@ type wire struct {
 }
 
 func (w wire) step(name string) error {
-	if w.life.ctx.Err() != nil {
+	if w.life.hasEnded() {
 		return errDead
 	}
 	if tell := w.host.onStep.Load(); tell != nil {
@@ -286,7 +290,7 @@ func (w wire) step(name string) error {
 	if number == w.host.dieAt.Load() {
 		w.life.die()
 	}
-	if w.life.ctx.Err() != nil {
+	if w.life.hasEnded() {
 		return errDead
 	}
 	return nil
