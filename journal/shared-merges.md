@@ -52,6 +52,18 @@ The lone line got worse, and misses the aim of 2. The upper part of a divided co
 - **A merge that only starts after a checkpoint is never used** by forks that save once. Each generation lacks the last one's layer. Hence the brief wait.
 - **A checkpoint may not take the place of a shared copy's last layer.** That rule assumed that all other layers were the base's own, so the checkpoint would have read nearly the whole chain again.
 
+## On four hosts
+
+`rollout local -load search -hosts 4 -children 2 -generations 200 -memory 256 -disk 16 -working-set 2` forks across hosts, and deletes each sandbox once its children are saved. This is one run on a busy machine.
+
+| | Aim | Measured |
+|---|--:|--:|
+| Stored over distinct live bytes, at the end | 2 | **1.3** (147 and 114 MiB) |
+| Generations above three times the median of 1.43 s | None | The first 24, and none after those |
+
+The first 24 came before any chain was deep enough for a merge, while others had saturated the machine's disk. Their creations and opens were as slow as their saves.
+So the design below was not built: this search meets the aim without it. With deletion, the copies of lines that died out go too. A search that keeps every sandbox on many hosts was not measured, and would store up to a copy for each host.
+
 ## What is left: other hosts
 
 Each host makes its own copy, so a search on H hosts still stores up to H. A host makes it again after a restart of its agent. Where hosts need grants, it also does so for a later visit, unless one of its volumes lies on the copy then.
