@@ -164,6 +164,26 @@ Until durable, the first turn after the GiB took 207 to 240, and the second 148 
 
 Nothing was changed for a GiB. It needs an upload that begins before the row has all its checksums, and less than the present 13.6 processor seconds.
 
+### A sandbox's turn
+
+A sandbox's publish takes one trip to the store, where a plain snapshot's takes two. These are from timers in the agent, on a quiet machine with four cores for the host. Each column is one run, and has the medians of four or six turns in ms.
+
+| | A plain snapshot, 8 MiB copied and 0.4 stored | A sandbox, 17 MiB copied and 2.4 stored |
+|---|--:|--:|
+| Capture | 42 | 47 |
+| Build | 16 | 36 |
+| Hash, and add the row | 4 | 7 |
+| Upload, and confirm the ancestors' blocks | 30 | 48 |
+| Publish | 51 | 29 |
+| Confirm the hold and the snapshot, and record them | 9 | 10 |
+| **Until durable** (aim 130) | **157** (134 to 279) | **183** (147 to 246) |
+| **Until captured,** in the turns between those (aim 40) | **39** (37 to 47) | **49** (37 to 73) |
+
+The second run's turns were heavier. With the same turns, plain snapshots took 195 ms. A GiB was durable after **2.97 s** (aim 2.9), in one checkpoint, with 8.7 s of the agent's processor time. Nothing was changed for any of these.
+
+In a profile of turns, confirming the ancestors' blocks took one and a half times the processor time of packing the layer. A chunk whose block this process has compared before need only be fetched and checked, and not decompressed.
+I did not build that. A merge copies chunks without comparing their blocks, and a cut block's sum is not the listed one, so it needs more care than its unknown gain seemed worth.
+
 ## Small checkpoints behind large ones
 
 Three checkpoints of a GiB took all the memory that checkpoints share, and a small one then queued behind every large one that had asked before it. Those above 64 MiB now

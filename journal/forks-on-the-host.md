@@ -92,8 +92,22 @@ On the quiet machine, the call took 74 to 199 ms. A rollback took 52 to 75, and 
 A third run there failed, because the VMs on local files raced for one socket. That is mended.
 
 So the call is a tenth of the wait, and the rest is processor time for starting VMs. In one profile, QEMU used 3.0 of 6.4 s, and the launchers and the openers of its files 1.7.
-A command's start has since gone from 35 ms of processor time to 22, by [holding off the collector](../internal/base/startheap/startheap.go). The next step is to start a VM without those two processes.
+A command's start has since gone from 35 ms of processor time to 22, by [holding off the collector](../internal/base/startheap/startheap.go).
 What a fork surely gains today is that it needs no bucket.
+
+### Without the launcher
+
+The agent now [starts a VMM with neither process](starting-vms.md#no-process-beside-the-vmm). `benchvm branch` times both ways in turn. These are ratios to local files.
+
+| | The agent starts them | `volume qemu` | A checkpoint and opens |
+|---|--:|--:|--:|
+| A quiet machine, three rounds | Void | **1.5 to 1.8** | 1.8 to 2.1 |
+| A machine that lost most of its processor time to others, one round in each of two runs | 2.1, 2.8 | 2.4, 3.0 | 2.0, 2.3 |
+
+**The aim is still missed, and the new way has no valid time on a quiet machine.** There it took 3.6 to 4.6 times as long as local files. The benchmark's guest took the blank line before each of the agent's questions for a request, and printed a traceback.
+That is mended, and the second row is from afterwards. In the quiet run the start itself took 0.45 s on average, where local files had answered after 0.63.
+
+The call alone took 74 to 162 ms there, and the aim allows 125 in all. In one profile of forks of both kinds, QEMU had 77% of the processor time. The largest part of the agent's was decoding pages for the children's new memory file, which the parent's file has cached.
 
 ## Under real VMMs
 
