@@ -99,3 +99,9 @@ Two clusters of three nodes ran side by side on four busy cores, at 800 to 1,200
 The second gained nothing, because this kernel already maps the program with huge pages. It was removed.
 The first touch of each 2 MiB now takes longer, at most 512 times as the heap grows, and the system may refill what Go gives back after a burst. The nodes' largest memory was 534, 427 and 410 MiB, against 472, 420 and 465.
 My first version allocated one object. Go clears a whole object if any of it has been used before, which could have touched the whole gigabyte.
+
+## What was not measured
+
+None of these changes was timed on a quiet machine, and only the huge pages were measured alone. The capacity on eight cores and the lives on twelve were not measured at all.
+Two tries at a low priority on a full machine (69eeca50) say nothing about them: three nodes gave no result in 85 s, and fifteen got 3.8 cores and served a third of 8,000 references a second.
+Three nodes that were saturated, on 1.3 busy cores, took 540 µs for a reference in one run. That suggests about 15,000 a second on eight.
