@@ -723,3 +723,9 @@ No test has lost its name. A model that wrote none of these changes read them. I
 | The rest of the changed lines that have a number or an assertion | They follow renamings and new arguments. They were only skimmed. |
 
 The tests that [keep their leaders](tests-that-failed-by-chance.md#a-freeze-that-caused-an-election), the copy's longer wait and the seven above are that model's own, and have had no second reader.
+
+| Later change | Verdict |
+|---|---|
+| The volumes' harness refuses every step from the beginning of a death | As strict, and closer to a kill. |
+| Retention's planted bugs were moved to its new code | One was read, and plants the same mistake. None was run. |
+| A killed Manager [notes no release](tests-that-failed-by-chance.md#a-dead-managers-note) | It has had no second reader. |

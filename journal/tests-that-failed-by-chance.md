@@ -152,3 +152,8 @@ A data race, a traceback and a failed `fsck` would all fit that time, and a wron
 - `TestHostsAndUsers/NamesUnderFire` failed four times, and the first guess was the new leases. That was wrong: other work kept the disk busy, so each write to the store took up to a second. On a tmpfs, beside the same work, it passed.
 
 `test/sdk` runs one test at a time, and took 700 s in CI. It now starts with the audit and the torture, and not after them. The three demos run side by side, which took 131 s on a busy machine. Neither gain was timed in a whole run.
+
+## A dead Manager's note
+
+`TestAGrantOutlivesAnOpenThatDiesAtAnyChangeToTheDisk` failed in 2 of 10 runs under the race detector on a busy machine. Its killed Manager runs on in the test's process, and notes the release that it can no longer send.
+The test removed that note. By reading, the note could come later, and the next Manager then rightly refused the hold. A Manager that a test has killed now notes no release. The test then passed 54 runs of 54, with its assertions unchanged.

@@ -19,8 +19,11 @@ func WithWitnessUnder(o Options, base string) Options {
 	return o
 }
 
-// CloseJournal stops all writes to the journal of holds, as the death of the process would.
-func (m *Manager) CloseJournal() { _ = m.holds.close() }
+// CloseJournal stops all writes to the journal of holds and the notes of releases, as the death of the process would.
+func (m *Manager) CloseJournal() {
+	m.holds.playsDead.Store(true)
+	_ = m.holds.close()
+}
 
 // CheckHolds has each hold ask the catalog about itself, as it does every few minutes.
 func (m *Manager) CheckHolds() { m.checkInBackground() }

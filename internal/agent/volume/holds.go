@@ -59,6 +59,9 @@ type holds struct {
 	hurry         chan struct{}              // closed, and replaced, when somebody waits for those releases
 	grantRequests map[string]*grantRequest   // by owner
 	closing       map[string]int             // see countClosing
+
+	// Only tests set playsDead. The SDK of a Manager that they have killed runs on, and must note nothing for the next.
+	playsDead atomic.Bool
 }
 
 func newHolds(o Options, tasks *tasks, log *slog.Logger) *holds {

@@ -121,7 +121,7 @@ func TestAGrantOutlivesAnOpenThatDiesAtAnyChangeToTheDisk(t *testing.T) {
 			}
 			h.kill()
 			h.refuse.Store(nil)
-			// The dying Manager notes its close and its release past the fault hook, which a killed process could not.
+			// The dying Manager notes its close past the fault hook, which a killed process could not.
 			for _, pattern := range []string{"closing.*", "released*"} {
 				posthumous, _ := filepath.Glob(filepath.Join(h.dir, "state", pattern))
 				for _, path := range posthumous {

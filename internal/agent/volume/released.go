@@ -103,6 +103,9 @@ func (h *holds) refuseReturned(kept client.Kept) error {
 }
 
 func (h *holds) noteRelease(hold string) {
+	if h.playsDead.Load() {
+		return
+	}
 	if err := h.released.add(hold); err != nil {
 		h.log.Warn("a hold's release was not recorded, so a salvage could bring the hold back", "hold", hold, "error", err)
 	}
