@@ -145,3 +145,6 @@ So did one that had shown a live branch being abandoned. Its rule waits only 10 
 ## VMs that agents start, and a mirror with TLS
 
 `machines` found [two slight bugs](bugs/a-deadline-spoilt-a-start-or-a-question.md) in its first minute. `securemirror` held in its first run, of 50 s. A model that wrote neither feature wrote both.
+
+At 69eeca50, with seed 2 and for 80 to 120 s, `machines`, `secure` and `branches` held. The last two ran without `reboot_host`, which does not work in the network namespace that they were started in.
+`securemirror` broke nothing, but gave no verdict: its mirror's time was from just before the first checkpoints. The check now waits for those.

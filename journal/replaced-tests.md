@@ -722,7 +722,7 @@ No test has lost its name. A model that wrote none of these changes read them. I
 | Retention's counts of what it lists, and the rights of a rollback | Stricter |
 | The rest of the changed lines that have a number or an assertion | They follow renamings and new arguments. They were only skimmed. |
 
-The tests that [keep their leaders](tests-that-failed-by-chance.md#a-freeze-that-caused-an-election), the copy's longer wait and the seven above are that model's own, and have had no second reader.
+The tests that [keep their leaders](tests-that-failed-by-chance.md#a-freeze-that-caused-an-election), the copy's longer wait and the seven above are that model's own. A second model read those and the volumes' harness, and found them as strict.
 
 | Later change | Verdict |
 |---|---|

@@ -157,3 +157,8 @@ A data race, a traceback and a failed `fsck` would all fit that time, and a wron
 
 `TestAGrantOutlivesAnOpenThatDiesAtAnyChangeToTheDisk` failed in 2 of 10 runs under the race detector on a busy machine. Its killed Manager runs on in the test's process, and notes the release that it can no longer send.
 The test removed that note. By reading, the note could come later, and the next Manager then rightly refused the hold. A Manager that a test has killed now notes no release. The test then passed 54 runs of 54, with its assertions unchanged.
+
+## A rival that took a second to start
+
+`TestSettingOneLimitOfAQuotaUndoesNoOther` holds one command's request back while a second command runs. Under the race detector on a busy machine, the first then got `token_expired`. The SDK repeats only a refusal that comes within a second,
+so we infer that the rival took longer. The rival is now a call of the SDK. The command that is overtaken, and the assertions, are the same. That has had no second reader.

@@ -33,10 +33,15 @@ func TestSettingOneLimitOfAQuotaUndoesNoOther(t *testing.T) {
 		node.ServeHTTP(reply, r)
 	})
 	confirmed := make(chan bool, 1)
-	overtake.Store(new(func() { confirmed <- w.exitsWell("quota", "set", "--namespace", "team", "--snapshots", "100") }))
+	team := &api.QuotaScope{Scope: &api.QuotaScope_Namespace{Namespace: "team"}}
+	// A second command could take over a second to start, after which the first is rightly refused as late.
+	overtake.Store(new(func() {
+		_, err := w.sdk.SetLimits(w.ctx, team, &api.Quota{Snapshots: new(int64(100))}, []string{"snapshots"})
+		confirmed <- err == nil
+	}))
 	w.cli(0, "quota", "set", "--namespace", "team", "--bytes", "1GiB")
-	w.expect(overtake.Load() == nil && <-confirmed, "the other command not to succeed")
-	own := ask(w, w.sdk.Raw().GetQuota, &api.GetQuotaRequest{Scope: &api.QuotaScope{Scope: &api.QuotaScope_Namespace{Namespace: "team"}}}).Own
+	w.expect(overtake.Load() == nil && <-confirmed, "the other change not to succeed")
+	own := ask(w, w.sdk.Raw().GetQuota, &api.GetQuotaRequest{Scope: team}).Own
 	if own.GetBytes() != 1<<30 || own.GetSnapshots() != 100 {
 		t.Errorf("both limits were confirmed, and the quota is {%v}", own)
 	}

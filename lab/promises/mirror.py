@@ -155,6 +155,9 @@ class Mirror(Faults):
         rush = Rush(self.run, PROMISE)
         for writer in writers:
             self.run.spawn(writer.save_until, rush.halted)
+        deadline = now() + 30  # A whole time from before the first checkpoints would leave nothing to check.
+        while not all(writer.acknowledged for writer in writers) and now() < deadline:
+            time.sleep(0.1)
         self.await_whole()
         self.w.kill(COPIERS[0])
         self.start(COPIERS[0])
