@@ -281,3 +281,8 @@ The load's workers had not ended 80 s after it stopped, and the cluster was give
 
 These machines were noisier than the last: the median node lost 0.8 cores, and not 0.1. So the run does not show that the new code is worse than 2828b18a.
 My wrong guess was that the first collapse's cause was gone once a late chair multiplied no beacons. Its other fallbacks still grew with lateness.
+
+## The question for ten minutes at full size
+
+With a ceiling on witnesses' questions and cheaper retries, do sixty nodes serve 80,000 a second for ten minutes, with 2 billion layers and the loss of a machine? How long does a restart of all take there?
+Forty shards send fewer packets than sixty, and are the fewest whose replicas fit these disks evenly. Twenty buckets are the fewest that hold their bases.
