@@ -80,6 +80,8 @@ CONFIGURATIONS: list[Configuration] = [
     Check("relatives", "--extension tracked --loads branches"),
     Check("machines", "--extension tracked --loads machines", cores=3),
     Check("securemirror", "--secure --distance 20 --extension mirror --loads api,agent"),
+    Check("leases", "--loads leases", cores=3),
+    Check("leasewakes", "--tickets --extension wakes --loads recovery,leases", cores=3),
     Torture("torture-1", ""),
     Torture("torture-2", "--spares 2 --system-clock"),
     Torture("torture-3", "--nodes 5 --replicas 5"),
