@@ -729,3 +729,14 @@ The tests that [keep their leaders](tests-that-failed-by-chance.md#a-freeze-that
 | The volumes' harness refuses every step from the beginning of a death | As strict, and closer to a kill. |
 | Retention's planted bugs were moved to its new code | One was read, and plants the same mistake. None was run. |
 | A killed Manager [notes no release](tests-that-failed-by-chance.md#a-dead-managers-note) | It has had no second reader. |
+
+A third model, which wrote none of them, read the same and the last changes. Its verdicts are **model-labelled** too, and it ran none of these tests.
+
+| Change | Verdict |
+|---|---|
+| `steady_leaders` | **As strict in what the tests assert, and narrower in what they meet.** No assertion has changed, and the product refuses the setting. It also lengthens the timeouts of quorums, disks and commits, and ends shedding. These tests now meet an election in their outage only if a leader dies. That had been an accident, and the promise check's `tickets` and `wakes` have no such setting. |
+| The torture's copy waits for all its shards | As strict. The loop only ends later, by at most 20 s, and goes on trying to delete meanwhile. The limit of the fault and both of its checks are the same. |
+| The seven above | Stricter. Each adds a test, a case or a condition, and none is lost. A route's checksum covers only its own body, so a check in a function that it calls would go unnoticed. |
+| A simulated death in the volumes' harness | As strict. Every step fails from the death on, as after a kill. Before, a dead process could still take steps while its journal closed. |
+| `TestAPassListsOnlyWhatHasChanged` | As strict. Its counts are exact and lower, it still requires the same 200 survivors, and it now runs the real workers. |
+| `TestAbandonedReadingsAreBounded` | As strict. It has nine tries as before, at about the same share of the larger bound. |
