@@ -248,6 +248,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [The promise check with seeds 91 to 93](promise-check-with-seeds-91-to-93.md)
 - [The promise check with seeds 93 and 94](promise-check-with-seeds-93-and-94.md)
 - [The first promise checks of 0.4](first-promise-checks-of-0.4.md)
+- [The promise check with seed 131](promise-check-with-seed-131.md)
 - [One runner for three fault tests](one-runner.md)
 - [What the lab's tools share](lab-plumbing.md)
 - [The torture test](torture.md)

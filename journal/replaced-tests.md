@@ -728,7 +728,7 @@ The tests that [keep their leaders](tests-that-failed-by-chance.md#a-freeze-that
 |---|---|
 | The volumes' harness refuses every step from the beginning of a death | As strict, and closer to a kill. |
 | Retention's planted bugs were moved to its new code | One was read, and plants the same mistake. None was run. |
-| A killed Manager [notes no release](tests-that-failed-by-chance.md#a-dead-managers-note) | It has had no second reader. |
+| A killed Manager [notes no release](tests-that-failed-by-chance.md#a-dead-managers-note) | The third model read it; see below. |
 
 A third model, which wrote none of them, read the same and the last changes. Its verdicts are **model-labelled** too, and it ran none of these tests.
 
@@ -740,3 +740,6 @@ A third model, which wrote none of them, read the same and the last changes. Its
 | A simulated death in the volumes' harness | As strict. Every step fails from the death on, as after a kill. Before, a dead process could still take steps while its journal closed. |
 | `TestAPassListsOnlyWhatHasChanged` | As strict. Its counts are exact and lower, it still requires the same 200 survivors, and it now runs the real workers. |
 | `TestAbandonedReadingsAreBounded` | As strict. It has nine tries as before, at about the same share of the larger bound. |
+| A killed Manager notes no release | As strict. The flag is set only with the simulated death, so every note before that is kept. It is a test's switch in the product's code. |
+| The rival in `TestSettingOneLimitOfAQuotaUndoesNoOther` | As strict. It makes the very call that the command makes, and the overtaken command and the assertions are the same. |
+| The mirror's check waits up to 30 s for the first checkpoints | Stricter. It only gives the mirror more that it must have. |

@@ -161,4 +161,4 @@ The test removed that note. By reading, the note could come later, and the next 
 ## A rival that took a second to start
 
 `TestSettingOneLimitOfAQuotaUndoesNoOther` holds one command's request back while a second command runs. Under the race detector on a busy machine, the first then got `token_expired`. The SDK repeats only a refusal that comes within a second,
-so we infer that the rival took longer. The rival is now a call of the SDK. The command that is overtaken, and the assertions, are the same. That has had no second reader.
+so we infer that the rival took longer. The rival is now a call of the SDK. The command that is overtaken, and the assertions, are the same. [A second reader](replaced-tests.md#the-changes-since-35121ff1) found it as strict.
