@@ -147,3 +147,10 @@ A client that prefers the leader of shard 0 still calls it directly. That is hal
 | Forwarding | [Callers that name no shard](named-shards.md#why-forwarding-stays), which include the agents of 0.3 |
 | The exchange of loads | Forwarding, and the list of open shards from which all other callers choose |
 | `PinBase` | The repeat of an open that was recorded as a forward in row format 12 |
+
+## The margin for clocks
+
+Leases first ended 100 ms after a node had stopped relying on them, and all-clears 50 ms after. That allows for clocks whose rates differ by a sixth. But the guarantees only assume that a clock loses less than half a second in three,
+and a paused VM can lose that at once. A tester who read both saw that a stall of 0.3 s could give a stale name, a pin after a deletion, or a confirmation after a reported loss. It was never observed.
+
+Tightening the assumption would have weakened a released promise. So the margin is now the whole half second. Nodes rely on an answer for as long as before, and a deletion, a move or a report waits 0.9 to 0.95 s at most, where it waited 0.5.

@@ -18,9 +18,12 @@ import (
 
 const (
 	// Lasts is how long an all-clear binds its shard. A reader's report may wait that long, and gives up after 2 s.
-	Lasts = 500 * time.Millisecond
-	// relied is how long after its question a node relies on the answer. It is shorter, in case the two clocks' rates differ.
-	relied = Lasts * 9 / 10
+	Lasts = relied + ClockLoss
+	// relied is how long after its question a node relies on the answer.
+	relied = 450 * time.Millisecond
+	// ClockLoss is the most that the guarantees let one node's monotonic clock lose against another's in three seconds.
+	// It may lose that all at once, as when its VM is paused.
+	ClockLoss = 500 * time.Millisecond
 )
 
 // An Issuer gives the all-clears of one epoch of a shard. A nil Issuer gives none.

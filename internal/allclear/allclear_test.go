@@ -18,7 +18,7 @@ func TestAShardOutlastsEveryAllClearThatANodeReliesOn(t *testing.T) {
 		if !issuer.Offer() {
 			t.Fatal("nothing withholds all-clears, and none is offered")
 		}
-		time.Sleep(Lasts / 2) // The reply is slow.
+		time.Sleep(relied / 2) // The reply is slow.
 		heard.Note(1, asked)
 		if !heard.Has(1) || heard.Has(0) || issuer.HaveEnded() {
 			t.Error("the all-clear is not in force for its shard alone")
@@ -30,6 +30,18 @@ func TestAShardOutlastsEveryAllClearThatANodeReliesOn(t *testing.T) {
 		resume()
 		if !issuer.Offer() {
 			t.Error("none is offered any more")
+		}
+	})
+}
+
+func TestAShardOutlastsAnAllClearWhoseNodesClockHasStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var heard Heard
+		issuer := NewIssuer()
+		issuer.Offer()
+		heard.Note(1, time.Now().Add(499*time.Millisecond)) // That is how a stall of this length looks to the shard.
+		if issuer.Outlast(t.Context()) != nil || heard.Has(1) {
+			t.Error("an all-clear has outlasted the wait for its end")
 		}
 	})
 }

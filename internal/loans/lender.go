@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// lasts is how long a lease binds its shard. Each lease comes with an all-clear, and must not outlast that.
-	lasts = allclear.Lasts
-	// relied is how long after its question a node relies on the answer. It is shorter, in case the two clocks' rates differ.
-	relied = lasts * 4 / 5
+	// lasts is how long a lease binds its shard.
+	lasts = relied + allclear.ClockLoss
+	// relied is how long after its question a node relies on the answer. Each lease comes with an all-clear, and must not outlast that.
+	relied = 400 * time.Millisecond
 	// recallLasts is how long a recalled subject gets no new lease. It leaves a slow deletion time to run again.
 	recallLasts = 10 * time.Second
 	// mostLeases bounds the subjects that a shard leases, and those that a node has leases of.
