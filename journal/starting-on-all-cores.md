@@ -22,3 +22,28 @@ The searches of a log's scattered writes [wait for memory together](searching-to
 ## What failed
 
 The buffers were first kept in a `sync.Pool`. Go's collector emptied that between segments, and growing them again took a quarter of the replay's CPU.
+
+## What it gave
+
+`BenchmarkRestart` with 5 million layers and the longest log ran in three processes on eight quiet cores, three times each in turn.
+
+| Median, and range | Before | After |
+|---|--:|--:|
+| Loading, s | 1.75 (1.63–1.99) | 1.38 (1.32–1.42) |
+| Replaying, s | 4.55 (4.30–4.96) | 1.93 (1.88–1.99) |
+
+**Loading gained only a fifth,** and a process alone on eight cores was no quicker. So something serial bounds it, perhaps getting fresh memory. That was not traced.
+
+On real machines, each column is one restart of all nodes, with 100 million layers on each and the files in the page cache as far as they fitted. The machines differ, and the second had more checkpoints behind it and so less log. So they are no pair.
+
+| | Twelve nodes, 35121ff1 | Sixty nodes, e36cb8c3 |
+|---|--:|--:|
+| A node's shards | Three of 2.8 GB | Two of 4.2 GB |
+| Loading one, typically | 6 s for each GB of checkpoint, by the shards with little log | 3.4 s for each GB |
+| Replaying, at the most | 45 s | 7 s, of a log that was not measured |
+| From the order to stop until a node was ready: the first, half, the last | 31, 36, 57 s | 20, 24, 48 s |
+
+Of the sixty, one was cut off, and one was not ready because it waited for a rebuild. Fourteen took 10 to 21 s to end, apparently while they tried to write a last record with shard 0 already gone.
+The logs show 38 of the 40 shards led 32 s after the order, and end too early for the other two.
+
+**Not shown:** an upgrade from 0.3 at this size, and a start with the longest log.

@@ -286,3 +286,43 @@ My wrong guess was that the first collapse's cause was gone once a late chair mu
 
 With a ceiling on witnesses' questions and cheaper retries, do sixty nodes serve 80,000 a second for ten minutes, with 2 billion layers and the loss of a machine? How long does a restart of all take there?
 Forty shards send fewer packets than sixty, and are the fewest whose replicas fit these disks evenly. Twenty buckets are the fewest that hold their bases.
+
+### Ten minutes at full size
+
+This was e36cb8c3 on sixty 8-core nodes with forty shards and 2 billion layers, twenty 6-core stores and 24 load machines, with 20,000 hosts. It ran once, and cost 328 core-hours.
+Half way, the machine that led shard 37 was cut off for good. [The report](runs/results/sixty-e36cb8c3.md) has each ten seconds.
+
+**It served 97.6% of 80,000 a second, and did not collapse. It did not hold the rate.** No answer was wrong in 114 million requests, and 1.1% were misses. Release 0.3 had served 55% for 25 s, on noisier machines.
+
+| | p50, ms | p99 | The limit | In the best ten seconds, p99 |
+|---|--:|--:|--:|--:|
+| An echo | 8 | 109 | | |
+| A hold | 43 | **475** | 17 | 133 |
+| An add | 45 | Over 5,000 | 17 | 121 |
+| A checkpoint | 346 | Over 5,000 | 91 | 1,360, for all publishes |
+| Its upload | 31 | 2,245 | 28 | |
+| A fork and its open | 148 | 4,227 | 45 | |
+| Reclamation, s | 20 | 36 | | 27 |
+
+| A node | Half | 90% | The last |
+|---|--:|--:|--:|
+| Cores that compute, with the network's tunnel | 3.8 | 4.0 | 4.6 |
+| Stolen | 0.4 | 1.0 | 3.5 |
+| Waiting for the disk | 0.1 | 0.1 | 0.2 |
+| Idle | 3.7 | 4.6 | 5.8 |
+| Packets sent, thousands a second | 18.7 | 20.5 | 21.5 |
+
+A reference cost 1,518 µs and 13.6 packets, against targets of 400 and 6. Only 13,700 of the 20,000 publishes a second were checkpoints. The benchmark makes a plain one when no sandbox is idle.
+
+**The nodes mostly waited for the network.** At this packet rate an echo's p99 is twice the 50 ms that a hold may take, so these machines cannot show that target. But we send twice the packets that we aim at.
+
+**Why the last were last.** The misses came in episodes. In each of the nine that I looked at, one or two stores' machines had 16,000 to 36,000 packets a second to send, and in all but one they had lost 1.5 to 3 cores. Their echo's p50 was 50 to 900 ms.
+In the four good stretches that I looked at, none was over 45 ms. A late store delays its uploads and its chair's rounds. Waiting publishes then probably fill their shards' limits, which refuse adds. Each episode ended by itself.
+
+- **Beacons were 0.7 HEADs for a reference,** a quarter of the stores' requests, and up to 134,000 a second. The previous run had 35,000 before it collapsed. Five or more nodes acted as chairs where four should, so leaders seem to disagree about them. That is the first thing to cut.
+- The ceiling on witnesses held: their calls were 13,000 to 24,000 a second in the two minutes that I listed, where the collapse had 187,000.
+- The shard had a new leader within about a second of the cut. That fell into an episode of a store, so its cost to callers cannot be told apart.
+- **The lost replica was never rebuilt.** Three replacements in turn got no rows, and the first two were dropped after two minutes each. Most likely their disks had no room: seven other nodes already had none for a checkpoint. A refusal is not logged, and `status` was not read then.
+- One load machine lost up to five cores, and the load was up to 1.1 s late at the p99. That is in the times of holds.
+
+All nodes were then restarted at once, which [took 20 to 48 s](starting-on-all-cores.md#what-it-gave).
