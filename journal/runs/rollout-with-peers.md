@@ -116,3 +116,23 @@ The questions were what a host waits for, half a second at a time, and whether t
 - A host fetched 330 MiB for a need of 196. Writing those into the page cache took a tenth of its agent's CPU, and pushing 515 MiB an eighth. That is 15 µs a page, most likely for memory that the virtual machine had never touched.
 
 [What was changed next](../cheaper-forks.md) follows from these.
+
+## After the cheaper forks, and on 125 hosts
+
+The questions were what [those changes](../cheaper-forks.md) gain on real hosts, and whether 125 hosts take as long as 34. The same 34 hosts ran 1ec9873b (new), 35121ff1 (old) and 1ec9873b again. Then 91 hosts were added for one more run.
+That cost 81 core-hours, and all 1.7 TiB that were read were right.
+
+| Half of the hosts, 90% and the last, in s | Fork, and read | Move, and read | Fetched against the need: fork, move | The agents' CPU in the fork, s |
+|---|--:|--:|--:|--:|
+| New, on fresh hosts | 7.5, 8.0, **8.9** | 6.2, 7.2, **7.5** | 1.50, 1.50 | 468 |
+| Old | 7.6, 8.5, **17.8** | 7.7, 10.9, **13.0** | 1.70, 1.88 | 453 |
+| New again | 5.1, 5.7, **7.4** | 6.1, 7.7, **10.9** | 1.49, 1.55 | 289 |
+| New, 2,000 forks on 125 hosts, 91 of them fresh | 13.2, 14.8, **19.8** | 9.4, 10.8, **22.3** | 1.49, 1.57 | 1,689 |
+| The targets | 7; 9 on 125 hosts | 13 | 1.5 | |
+
+Fresh hosts are slower, so compare the old run with the second new one. The harness warned in every run that some later phases overlapped. On 125 hosts, 136 of the moves began over a second late.
+
+**125 hosts took twice as long, and calls to the catalog were 4 s of that.** The median fork spent 2.1 s finding its parent, 0.8 s on its creation and 1.1 s on its open, and then 7.9 s reading.
+The three 4-core nodes lost a fifth of their time to their hosts, and their disks were busy for a quarter of it. Why finding the parent took so long was not traced.
+
+The hosts computed for 44% of the time, and waited for their disks for 18%. The last one lost 43% of its time to its host. The stores sent 4.0 times the distinct bytes, where the target is 2.
