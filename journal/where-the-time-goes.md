@@ -326,3 +326,21 @@ In the four good stretches that I looked at, none was over 45 ms. A late store d
 - One load machine lost up to five cores, and the load was up to 1.1 s late at the p99. That is in the times of holds.
 
 All nodes were then restarted at once, which [took 20 to 48 s](starting-on-all-cores.md#what-it-gave).
+
+## One quiet machine, after leases and commits in flight
+
+A 32-core machine that ran nothing else took three alternating runs each of 35121ff1 (old) and 9ccb8cd9 (new), with [the same command](#one-quiet-machine-after-increments-and-intents). The third shape has `--rate 16000 --node-cores 0-7`.
+All was served, with no miss and no wrong answer.
+
+| Median, and range | Old, 3 nodes | New | Old, 7 nodes | New | Old, 16,000 on 8 cores | New | Target |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| A hold's p99, ms | 21 (16–23) | 15 (14–17) | 21 (17–29) | 17 (16–18) | 103 (89–252) | 59 (53–73) | 20 |
+| An open's hold, p99 | 25 (23–27) | 24 (23–27) | 31 (24–31) | 25 (25–25) | 109 (97–177) | 68 (55–75) | 20 |
+| An add's p99 | 18 (13–20) | 13 (12–15) | 18 (15–23) | 14 (13–15) | 87 (74–185) | 55 (51–71) | 20 |
+| A checkpoint's p50 | 67 (67–69) | 67 (66–68) | 69 (67–70) | 67 (67–68) | 107 (104–122) | 90 (84–93) | 65 |
+| A fork and its open, p50 | 47 (46–48) | 44 (43–46) | 49 (47–49) | 44 (44–45) | 84 (81–97) | 58 (54–60) | 60 |
+| The nodes' µs for a reference | 668 (662–821) | 667 (582–676) | 1,030 (919–1,039) | 881 (855–889) | 463 (462–467) | 444 (427–444) | 320 |
+| Runs that held the rate | 3 | 3 | 3 | 3 | 0 | 0 | 3 |
+
+Seven nodes take 1.32 times the CPU of three, where they took 1.54. Eight cores do not hold 16,000 a second, and the target is 25,000: a reference would have to cost a third less.
+The new code's keep-last runs every ten seconds and the old one's every second, so eight seconds of measuring see less of its work. That flatters its CPU.
