@@ -66,3 +66,27 @@ So we infer that the gateway is the limit, as with nine nodes. Which requests sw
 - A mirror's repair of its own store.
 - The jailer, and the chart.
 - The ration of questions to witnesses at the size for which it was made, and a lead that moves off a starved machine.
+
+## Again with seed 132, after the wider margin
+
+One product commit followed: 9c214dfd, which widens [the margin for clocks](hot-snapshots.md#the-margin-for-clocks). A model that wrote none of it read it, and ran seven configurations once, for 120 s each, on 047134c7.
+
+| Run | Faults | Calls | Result |
+|---|--:|--:|---|
+| `branches` | 27 | 2,230 | held |
+| `buckets` | 33 | 23,230 | held |
+| `leases` | 36 | 44,510 | held |
+| `leasewakes` | 24 | 42,968 | held |
+| `losses` | 20 | 18,630 | held |
+| `nine` | 33 | 19,077 | held |
+| `sudden` | 24 | 23,129 | held |
+
+None of 17,387 reads after a move was wrong, and none of 1,127 pins and forks after a deletion. These runs were not set up to stall one node's monotonic clock, so they show only that the longer waits broke nothing that they judge.
+
+**The model's verdict: the product's change is right, but its edited test is less strict.**
+
+- **The margin is enough, by reading.** A node relies for 400 or 450 ms from its question, its clock loses less than 500 ms, and the shard waits 900 or 950 ms from its offer. A new leader waits as long. Nothing is left to spare at the assumption's edge.
+- **No limit was found that the wait alone exceeds.** A reader's report is stored before the wait, and waits once. But that leaves it 1.05 s of its 2 s for everything else, where it had 1.5 s. With a slow commit or a failover, a read's error will come before the answer more often, which the guarantees allow.
+- **The edited test misses a bug that it used to catch.** With a planted `Heard.Note` that counts from the reply and not from the question, the package's tests failed before the commit and pass after it, since the wider margin hides the slow reply. To close that, sleep another `relied / 2` before `Withhold`, and require that `Has` is false. That was tried: it passes on the product, and fails on the planted bug.
+- **The leases' margin has no test in its package.** With `lasts` back at 500 ms, the tests of `loans` pass. The new test of all-clears does fail with their old margin.
+- The comment on `all_clear` in `api/peer.proto` still says that the shard shows no loss for half a second.
