@@ -90,3 +90,5 @@ None of 17,387 reads after a move was wrong, and none of 1,127 pins and forks af
 - **The edited test misses a bug that it used to catch.** With a planted `Heard.Note` that counts from the reply and not from the question, the package's tests failed before the commit and pass after it, since the wider margin hides the slow reply. To close that, sleep another `relied / 2` before `Withhold`, and require that `Has` is false. That was tried: it passes on the product, and fails on the planted bug.
 - **The leases' margin has no test in its package.** With `lasts` back at 500 ms, the tests of `loans` pass. The new test of all-clears does fail with their old margin.
 - The comment on `all_clear` in `api/peer.proto` still says that the shard shows no loss for half a second.
+
+The test of all-clears has since got the assertion that this reader proposed, and the leases' margin has a test of its own.

@@ -23,6 +23,10 @@ func TestAShardOutlastsEveryAllClearThatANodeReliesOn(t *testing.T) {
 		if !heard.Has(1) || heard.Has(0) || issuer.HaveEnded() {
 			t.Error("the all-clear is not in force for its shard alone")
 		}
+		time.Sleep(relied / 2)
+		if heard.Has(1) {
+			t.Error("the all-clear counts from its reply, and not from its question")
+		}
 		resume := issuer.Withhold()
 		if issuer.Offer() || issuer.Outlast(t.Context()) != nil || !issuer.HaveEnded() || heard.Has(1) {
 			t.Error("an all-clear has outlasted the wait for its end")

@@ -36,6 +36,17 @@ func TestARecallStopsTheLeasesOfItsSnapshotOnly(t *testing.T) {
 	})
 }
 
+func TestARecallOutlastsALeaseWhoseNodesClockHasStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stall = 499 * time.Millisecond
+		var l Lender
+		l.Offer(1)
+		if left := l.Recall(1, lent); left <= relied+stall {
+			t.Errorf("a deletion waits for only %v", left)
+		}
+	})
+}
+
 func TestAFullLenderForgetsNoLeaseThatIsInForce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var l Lender
